@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/lsm"
@@ -40,6 +41,9 @@ func (s *Set) CommitLog(shard *pb.ShardDescriptor) error {
 // Salvage replaces the source replica, if there is one, by the new shards in one write
 // of the catalog. Their new IDs and epochs make every other copy of those rows stale.
 func (s *Set) Salvage(request *pb.SalvageRequest) (err error) {
+	if slices.ContainsFunc(request.Shards, isMalformedSalvagedShard) {
+		return pb.NewFailure(pb.Failure_INVALID, "each salvaged shard needs an ID, a range of rows, and exactly one voter with a replica ID")
+	}
 	var source *Replica
 	if request.Source != nil {
 		if source, err = s.findSalvageSource(request.Source); err != nil {
@@ -55,6 +59,12 @@ func (s *Set) Salvage(request *pb.SalvageRequest) (err error) {
 		}
 		return s.Engine.CheckError(s.replaceBySalvagedShards(source, request))
 	})
+}
+
+func isMalformedSalvagedShard(shard *pb.ShardDescriptor) bool {
+	members := shard.GetMembership().GetMembers()
+	return shard.Id == 0 || bytes.Compare(shard.Start, shard.End) >= 0 || len(members) != 1 ||
+		members[0].ReplicaId == 0 || members[0].IsLearner || shard.Membership.IsJoint()
 }
 
 // canSalvage reports whether the source is unchanged, and is all that the new shards overlap.

@@ -92,10 +92,21 @@ func (r *Resharder) freezeRight(l *leader.Leader, intent *pb.MergeIntent) (times
 	return r.Router.AllocateTimestamp(ctx)
 }
 
+// checkIntent precedes each proposal of a received intent: a replica cannot skip an entry that it fails to apply.
+func checkIntent(intent *pb.MergeIntent) error {
+	if intent.GetLeft().GetMembership() == nil || intent.GetRight().GetMembership() == nil {
+		return pb.NewFailure(pb.Failure_INVALID, "merge intent lacks the membership of its left or right shard")
+	}
+	return nil
+}
+
 // ServeFreeze takes a step of a merge in the right shard.
 func (r *Resharder) ServeFreeze(l *leader.Leader, command *pb.MergeCommand) error {
 	if command.Step != pb.MergeCommand_FREEZE && command.Step != pb.MergeCommand_UNFREEZE {
 		return pb.NewFailure(pb.Failure_INVALID, "merge step %s is not for the right shard", command.Step)
+	}
+	if err := checkIntent(command.Intent); err != nil {
+		return err
 	}
 	l.RecordRequest()
 	if command.Step == pb.MergeCommand_FREEZE {
@@ -111,6 +122,9 @@ func (r *Resharder) ServeFreeze(l *leader.Leader, command *pb.MergeCommand) erro
 
 // ConfirmFreeze succeeds once the local right replica is durably frozen.
 func (r *Resharder) ConfirmFreeze(intent *pb.MergeIntent) error {
+	if err := checkIntent(intent); err != nil {
+		return err
+	}
 	right := r.Replicas.FindShardReplica(intent.Right)
 	if right == nil || !right.GetState().Freeze.EqualVT(intent) {
 		return pb.ErrPending
