@@ -124,6 +124,9 @@ type ShardStatus struct {
 	// ReplicaStoreIDs has the StoreStatus.ID of each of Replicas. A lost store and
 	// its replacement have the same name.
 	ReplicaStoreIDs []string `json:"-"`
+	// IsUnderReplicated reports fewer Replicas on running stores than the coordinators' --replicas.
+	// It is false while Status.IsLeaderNew.
+	IsUnderReplicated bool `json:"under_replicated,omitempty"`
 	// SizeBytes is the size before compression.
 	SizeBytes     int64   `json:"size_bytes"`
 	RowsPerSecond float64 `json:"rows_per_second"`
@@ -270,11 +273,13 @@ func newStatus(cluster *pb.ClusterStatus) *Status {
 			status.Events[name] += count
 		}
 	}
+	health := pb.NewReplicaHealth(cluster)
 	for _, shard := range cluster.Shards {
 		descriptor := shard.Report.Shard
 		target := ShardStatus{
 			ID: descriptor.Id, Start: pb.FormatRowKey(descriptor.Start), End: pb.FormatRowKey(descriptor.End),
 			SizeBytes: shard.Report.ByteCount, RowsPerSecond: shard.Report.Load,
+			IsUnderReplicated: !cluster.IsLeaderNew && health.IsUnderReplicated(descriptor, cluster.ReplicaCount),
 		}
 		for _, member := range descriptor.Membership.Members {
 			store := stores[member.NodeId]

@@ -79,7 +79,7 @@ func addSummaryRows(rows table, status *api.StatusResponse) {
 	addObserverRows(rows, status)
 	addRankingRow(rows, status.Index)
 
-	var unavailableCount, lockCount int
+	var unavailableCount, underReplicatedCount, lockCount int
 	var sizeBytes int64
 	for _, shard := range status.Cluster.Shards {
 		sizeBytes += shard.SizeBytes
@@ -87,9 +87,15 @@ func addSummaryRows(rows table, status *api.StatusResponse) {
 		if !shard.Available {
 			unavailableCount++
 		}
+		if shard.IsUnderReplicated {
+			underReplicatedCount++
+		}
 	}
 	rows.addRow("shards", fmt.Sprintf("%d of %d available, %s, %s",
 		len(status.Cluster.Shards)-unavailableCount, len(status.Cluster.Shards), humanize.IBytes(uint64(max(sizeBytes, 0))), formatCount(lockCount, "lock")))
+	if underReplicatedCount > 0 {
+		rows.addRow("degraded", formatCount(underReplicatedCount, "shard")+" with fewer running replicas than --replicas")
+	}
 	for _, store := range status.Cluster.Stores {
 		if store.StallCause != "" {
 			rows.addRow("stalled", store.Name+": "+store.StallCause)

@@ -110,13 +110,8 @@ func countUnhealthyShards(cluster *pb.ClusterStatus, replicaCount int) (underRep
 	}
 	isRegistryStalled := pb.HasStalledCoordinatorQuorum(cluster.CoordinatorMembership, cluster.Coordinators)
 	for _, shard := range cluster.Shards {
-		membership, upVoterCount := shard.Report.Shard.Membership, 0
-		for _, member := range membership.Members {
-			if !member.IsLearner && isUp[member.NodeId] {
-				upVoterCount++
-			}
-		}
-		if upVoterCount < replicaCount {
+		membership := shard.Report.Shard.Membership
+		if health.IsUnderReplicated(shard.Report.Shard, uint32(replicaCount)) {
 			underReplicatedCount++
 		}
 		if isRegistryStalled || !isUp[shard.LeaderNodeId] || !membership.HasQuorum(func(nodeID uint64) bool { return health.CanCommit(shard.Report.Shard.Id, nodeID) }) {

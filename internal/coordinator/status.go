@@ -52,7 +52,7 @@ func (c *coordinator) buildStatus(l *leader) *pb.ClusterStatus {
 	cluster := &pb.ClusterStatus{History: l.term.State.GetHistory(), Shards: l.stores.ListShardStatuses(nil, math.MaxInt), Workers: l.workers.ListWorkers(time.Now())}
 	l.collector.AddStatus(cluster)
 	cluster.ImportedRestoreTimestamp = l.term.State.GetImportedRestoreTimestamp()
-	cluster.CoordinatorMembership = l.term.State.GetMembership()
+	cluster.CoordinatorMembership, cluster.ReplicaCount = l.term.State.GetMembership(), uint32(c.config.ReplicaCount)
 	cluster.IsLeaderNew, cluster.TimestampDelayMs = l.term.IsNew(), l.oracle.GetTimestampDelay().Milliseconds()
 	cluster.LinkFaults = l.linkFaults.listFaults(time.Now())
 	cluster.Gateways, cluster.MaintenanceWindows = l.gateways.listGateways(time.Now()), l.term.State.ListMaintenanceWindows(l.term.Clock())

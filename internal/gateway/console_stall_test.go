@@ -61,3 +61,21 @@ func TestConsoleNamesSlowStore(t *testing.T) {
 	})
 	browser.waitForText("#health, .alert", `^1 store slow\|.*store-a: its fsyncs take 2s\.`)
 }
+
+// Failure: the badge says Healthy, because every store that is still listed is live.
+func TestConsoleNamesShardsThatLackVoters(t *testing.T) {
+	browser := openChangedOverview(t, func(overview *api.OverviewResponse) {
+		summary, _ := summarizeStatus(&api.StatusResponse{Cluster: &admin.Status{Shards: []admin.ShardStatus{{Available: true, IsUnderReplicated: true}}}})
+		overview.Shards = summary.Shards
+	})
+	browser.waitForText("#health, .alert", `^1 shard degraded\|.*fewer replicas than --replicas`)
+}
+
+// Failure: the badge says Healthy although status lists the link as cut.
+func TestConsoleNamesCutLink(t *testing.T) {
+	browser := openChangedOverview(t, func(overview *api.OverviewResponse) {
+		summary, _ := summarizeStatus(&api.StatusResponse{Cluster: &admin.Status{LinkFaults: []admin.LinkFault{{From: "store-a", To: "store-b", State: "rerouted"}}}})
+		overview.LinkFaults = summary.LinkFaults
+	})
+	browser.waitForText("#health, .alert", `^1 network link faulty\|.*store-a to store-b: rerouted\.`)
+}

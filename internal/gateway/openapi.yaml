@@ -2547,6 +2547,7 @@ components:
         learners: {type: array, items: {type: string}}
         size_bytes: {$ref: "#/components/schemas/Count", description: Before compression.}
         rows_per_second: {type: number}
+        under_replicated: {type: boolean, description: Present if fewer voters run than the coordinators' `--replicas`.}
         available: {type: boolean, description: False if no leader answered in 2 s. `lock_count` and `stable_timestamp` are then 0.}
         lock_count: {$ref: "#/components/schemas/Count"}
         stable_timestamp: {$ref: "#/components/schemas/Timestamp"}
@@ -2666,6 +2667,7 @@ components:
             size_bytes: {$ref: "#/components/schemas/Count", description: Of one copy.}
             lock_count: {$ref: "#/components/schemas/Count"}
         leader_is_new: {type: boolean, description: The coordinators' leader may not have heard from every store and worker yet.}
+        link_faults: {type: array, items: {$ref: "#/components/schemas/LinkFault"}}
         safe_point: {$ref: "#/components/schemas/Timestamp"}
         index:
           description: As in StatusResponse, with at most 1,000 blocked rows, the quarantined ones first.

@@ -117,7 +117,7 @@ func summarizeStatus(status *api.StatusResponse) (api.OverviewResponse, []api.Sh
 		Coordinators: cluster.Coordinators, Stores: make([]api.StoreOverview, len(cluster.Stores)),
 		Shards:    api.ShardTotals{Count: len(cluster.Shards), CountByState: map[string]int{}},
 		SafePoint: cluster.SafePoint, Index: limitBlockedRows(status.Index), IndexError: status.IndexError,
-		Observers: status.Observers, IsLeaderNew: cluster.IsLeaderNew,
+		Observers: status.Observers, IsLeaderNew: cluster.IsLeaderNew, LinkFaults: cluster.LinkFaults,
 	}
 	storeByID := map[string]*api.StoreOverview{}
 	for index, store := range cluster.Stores {
@@ -138,6 +138,9 @@ func summarizeStatus(status *api.StatusResponse) (api.OverviewResponse, []api.Sh
 			if store.State != "live" && store.State != "draining" && store.State != "unknown" {
 				state = api.ShardDegraded
 			}
+		}
+		if shard.IsUnderReplicated {
+			state = api.ShardDegraded
 		}
 		if !shard.Available {
 			state = api.ShardUnavailable

@@ -2812,8 +2812,10 @@ type ClusterStatus struct {
 	Gateways           []*GatewayReport     `protobuf:"bytes,401,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// How far the timestamp limit holds new timestamps behind the leader's clock.
 	TimestampDelayMs int64 `protobuf:"varint,840,opt,name=timestamp_delay_ms,json=timestampDelayMs,proto3" json:"timestamp_delay_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The leader's --replicas. Zero is unknown.
+	ReplicaCount  uint32 `protobuf:"varint,841,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -2947,6 +2949,13 @@ func (x *ClusterStatus) GetGateways() []*GatewayReport {
 func (x *ClusterStatus) GetTimestampDelayMs() int64 {
 	if x != nil {
 		return x.TimestampDelayMs
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
 	}
 	return 0
 }
@@ -4619,7 +4628,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\fwaiting_node\x18\x01 \x01(\tR\vwaitingNode\x12!\n" +
 	"\fmissing_node\x18\x02 \x01(\tR\vmissingNode\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\x16\n" +
-	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\x9d\x06\n" +
+	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\xc3\x06\n" +
 	"\rClusterStatus\x12?\n" +
 	"\fcoordinators\x18\x01 \x03(\v2\x1b.cutwater.CoordinatorStatusR\fcoordinators\x12-\n" +
 	"\x06stores\x18\x02 \x03(\v2\x15.cutwater.StoreStatusR\x06stores\x12-\n" +
@@ -4638,7 +4647,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x1aimported_restore_timestamp\x18\xfa\x01 \x01(\x04R\x18importedRestoreTimestamp\x12M\n" +
 	"\x13maintenance_windows\x18\x90\x03 \x03(\v2\x1b.cutwater.MaintenanceWindowR\x12maintenanceWindows\x124\n" +
 	"\bgateways\x18\x91\x03 \x03(\v2\x17.cutwater.GatewayReportR\bgateways\x12-\n" +
-	"\x12timestamp_delay_ms\x18\xc8\x06 \x01(\x03R\x10timestampDelayMs\"\xcf\x01\n" +
+	"\x12timestamp_delay_ms\x18\xc8\x06 \x01(\x03R\x10timestampDelayMs\x12$\n" +
+	"\rreplica_count\x18\xc9\x06 \x01(\rR\freplicaCount\"\xcf\x01\n" +
 	"\fWorkerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bobserver\x18\x02 \x01(\tR\bobserver\x12\x1f\n" +

@@ -880,6 +880,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.CoordinatorMembership = m.CoordinatorMembership.CloneVT()
 	r.ImportedRestoreTimestamp = m.ImportedRestoreTimestamp
 	r.TimestampDelayMs = m.TimestampDelayMs
+	r.ReplicaCount = m.ReplicaCount
 	if rhs := m.Coordinators; rhs != nil {
 		tmpContainer := make([]*CoordinatorStatus, len(rhs))
 		for k, v := range rhs {
@@ -2906,6 +2907,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		}
 	}
 	if this.TimestampDelayMs != that.TimestampDelayMs {
+		return false
+	}
+	if this.ReplicaCount != that.ReplicaCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6290,6 +6294,13 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplicaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaCount))
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.TimestampDelayMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampDelayMs))
 		i--
@@ -8941,6 +8952,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if m.TimestampDelayMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimestampDelayMs))
+	}
+	if m.ReplicaCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplicaCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16711,6 +16725,25 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimestampDelayMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 841:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCount", wireType)
+			}
+			m.ReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicaCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -27814,6 +27847,25 @@ func (m *ClusterStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimestampDelayMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 841:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCount", wireType)
+			}
+			m.ReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicaCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -39,6 +39,17 @@ func (h ReplicaHealth) isStalled(shardID, nodeID uint64) bool {
 	return isLagging || h[nodeID].GetStallCause() != ""
 }
 
+// IsUnderReplicated reports whether shard has fewer than replicaCount voters on running stores.
+func (h ReplicaHealth) IsUnderReplicated(shard *ShardDescriptor, replicaCount uint32) bool {
+	var runningCount uint32
+	for _, member := range shard.Membership.Members {
+		if !member.IsLearner && h.isRunning(member.NodeId) {
+			runningCount++
+		}
+	}
+	return runningCount < replicaCount
+}
+
 // HasStalledQuorum reports whether shard needs a running voter that cannot commit. Its leader may then
 // still respond to requests that write nothing.
 func (h ReplicaHealth) HasStalledQuorum(shard *ShardDescriptor) bool {

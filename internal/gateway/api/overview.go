@@ -31,7 +31,7 @@ type Sample struct {
 const (
 	// ShardUnavailable means that no leader answered.
 	ShardUnavailable = "unavailable"
-	// ShardDegraded means that a voter is on a store that is not heard from.
+	// ShardDegraded means that a voter is on a store that is not heard from, or that voters are missing.
 	ShardDegraded = "degraded"
 	// ShardMoving means that a learner is catching up.
 	ShardMoving  = "moving"
@@ -78,9 +78,10 @@ type OverviewResponse struct {
 	// the quarantined ones first.
 	Index      *IndexStatus `json:"index"`
 	IndexError string       `json:"index_error,omitempty"`
-	// Observers is as in StatusResponse, and IsLeaderNew as in admin.Status.
-	Observers   []ObserverStatus `json:"observers,omitempty"`
-	IsLeaderNew bool             `json:"leader_is_new"`
+	// Observers is as in StatusResponse, and the others are as in admin.Status.
+	Observers   []ObserverStatus  `json:"observers,omitempty"`
+	IsLeaderNew bool              `json:"leader_is_new"`
+	LinkFaults  []admin.LinkFault `json:"link_faults,omitempty"`
 }
 
 // MaxOverviewBlockedRows bounds OverviewResponse.Index.BlockedRows.

@@ -4,6 +4,7 @@ import { formatRoute } from "./route.js";
 // A watermark that is older than this is not explained by batching or a failover.
 export const MAX_HEALTHY_LAG_MS = 10_000;
 const MAX_NAMED_STORE_COUNT = 10;
+const MAX_NAMED_LINK_COUNT = 10;
 
 /** Returns what is wrong in an overview, worst first: severity, title, explanation and href. */
 export function listProblems(overview) {
@@ -16,6 +17,7 @@ export function listProblems(overview) {
   const fullCoordinators = overview.coordinators.filter((coordinator) => coordinator.disk_warning);
   const fullStores = reportingStores.filter((store) => store.disk?.level === "full");
   const slowStores = reportingStores.filter((store) => store.slow_cause);
+  const linkFaults = overview.link_faults ?? [];
   const quarantinedCount = overview.index?.quarantined_count;
   const storeAdvice = degraded > 0 ? `${formatCount(degraded, "shard")} serving with a replica missing.` : "Restart a store, or run cutwater declare-lost if its disk is gone.";
   return [
@@ -25,8 +27,10 @@ export function listProblems(overview) {
     quarantinedCount && ["warning", `${formatCount(quarantinedCount, "page")} quarantined`, "They hold the watermark back. Other pages are still indexed.", formatRoute("quarantine")],
     silentStores.length && ["warning", `${formatCount(silentStores.length, "store")} not responding`,
       `${describeStores(silentStores, (store) => store.state)} ${storeAdvice}`, formatRoute("nodes", { order: "state" })],
+    degraded && !silentStores.length && ["warning", `${formatCount(degraded, "shard")} degraded`,
+      "They have fewer replicas than --replicas. Add stores if this count does not fall.", formatRoute("shards", { state: "degraded" })],
     stalledStores.length && ["warning", `${formatCount(stalledStores.length, "store")} stalled`, describeStores(stalledStores, (store) => store.stall_cause), formatRoute("nodes")],
-    downCoordinatorCount && ["warning", `${formatCount(downCoordinatorCount, "coordinator")} down`, "The others have a quorum.", formatRoute("nodes", { role: "coordinators" })],
+    downCoordinatorCount && ["warning", `${formatCount(downCoordinatorCount, "coordinator")} down`, stalledCoordinators.length ? "Stop no other coordinator." : "The others have a quorum.", formatRoute("nodes", { role: "coordinators" })],
     stalledCoordinators.length && ["warning", `${formatCount(stalledCoordinators.length, "coordinator")} stalled`,
       stalledCoordinators.map(({ address, stall_cause }) => `${address}: ${stall_cause}.`).join(" "), formatRoute("nodes", { role: "coordinators" })],
     fullCoordinators.length && ["warning", `${formatCount(fullCoordinators.length, "coordinator")} without disk space`,
@@ -38,6 +42,8 @@ export function listProblems(overview) {
     findRankingProblem(overview.index),
     ...(overview.observers ?? []).map((observer) => findObserverProblem(observer, overview.leader_is_new)),
     slowStores.length && ["warning", `${formatCount(slowStores.length, "store")} slow`, describeStores(slowStores, (store) => store.slow_cause), formatRoute("nodes")],
+    linkFaults.length && ["warning", `${formatCount(linkFaults.length, "network link")} faulty`,
+      linkFaults.slice(0, MAX_NAMED_LINK_COUNT).map(({ from, to, state }) => `${from} to ${to}: ${state}.`).join(" "), formatRoute("nodes")],
     overview.leader_is_new && ["warning", "New coordinator leader", "Stores and workers are reporting to it.", formatRoute("nodes", { role: "coordinators" })],
   ].filter(Boolean).map(([severity, title, explanation, href]) => ({ severity, title, explanation, href }));
 }
