@@ -15,6 +15,7 @@ const MaxDuration = 7 * 24 * time.Hour
 
 // CheckRequest fails unless request is valid. A window must leave a quorum of the coordinators
 // and of each shard able to commit outside all windows, unless all nodes of its domain are down already.
+// Nor may it take the quorum with disk space from a shard that has one.
 func CheckRequest(cluster *pb.ClusterStatus, request *pb.MaintenanceRequest) error {
 	domain := request.FailureDomain
 	if request.DurationMs < 0 || request.DurationMs > MaxDuration.Milliseconds() {
@@ -52,8 +53,16 @@ func CheckRequest(cluster *pb.ClusterStatus, request *pb.MaintenanceRequest) err
 	}
 	health := pb.NewReplicaHealth(cluster)
 	for _, status := range cluster.Shards {
-		if shard := status.Report.Shard; losesQuorum(shard.Membership, func(nodeID uint64) bool { return health.CanCommit(shard.Id, nodeID) }) {
+		shard := status.Report.Shard
+		canCommit := func(nodeID uint64) bool { return health.CanCommit(shard.Id, nodeID) }
+		if losesQuorum(shard.Membership, canCommit) {
 			return fmt.Errorf("shard %d has no quorum without failure domain %q; %s", shard.Id, domain, advice)
+		}
+		acceptsWrites := func(nodeID uint64) bool {
+			return canCommit(nodeID) && health[nodeID].Disk.GetLevel() <= pb.DiskStatus_LOW
+		}
+		if shard.Membership.HasQuorum(acceptsWrites) && losesQuorum(shard.Membership, acceptsWrites) {
+			return fmt.Errorf("shard %d has no quorum with disk space without failure domain %q; first add space to the stores that status lists as full", shard.Id, domain)
 		}
 	}
 	return nil

@@ -102,6 +102,25 @@ func TestMaintenanceCountsOnlyReplicasThatCanCommit(t *testing.T) {
 	}
 }
 
+// Failure: the window is approved, and ingest is refused once its store stops.
+func TestMaintenanceKeepsQuorumWithDiskSpace(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{})
+		fillDisk := func(node *clustertest.Node) {
+			node.Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 100 << 20, TotalBytes: 1 << 40})
+			time.Sleep(10 * time.Second)
+		}
+		fillDisk(f.StoreNodes[0])
+		require.ErrorContains(t, requestMaintenance(f, f.StoreNodes[1].Name), "no quorum with disk space")
+		require.NoError(t, requestMaintenance(f, f.StoreNodes[0].Name), "the full store may stop")
+		_, err := routing.CallCoordinator(f.Ctx, f.Router, pb.CoordinatorClient.SetMaintenance, &pb.MaintenanceRequest{FailureDomain: f.StoreNodes[0].Name})
+		require.NoError(t, err)
+
+		fillDisk(f.StoreNodes[1])
+		require.NoError(t, requestMaintenance(f, f.StoreNodes[1].Name), "writes are refused already, and enlarging the disk may need the window")
+	})
+}
+
 func TestDrainDoesNotCountStoreWithStalledDisk(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{StoreCount: 4})
