@@ -95,16 +95,21 @@ func (n *Node) ListRecoveryWaits() []*pb.RecoveryWait {
 	return nil
 }
 
-// ReportRecoveryWaits logs and publishes the silent nodes for which replicas of host wait,
-// until ctx ends. describeNode returns the fields of the same names in a pb.RecoveryWait.
-// Any results of listQuorumWaits, which may be nil, replace those waits, whose remedies would not help.
-func (n *Node) ReportRecoveryWaits(ctx context.Context, host *multiraft.Host, describeNode func(nodeID uint64) (missingNode, remedy string), listQuorumWaits func() []*pb.RecoveryWait) {
+// PublishWaitMetrics adds the results of listWaits to each scrape.
+func (n *Node) PublishWaitMetrics(listWaits func() []*pb.RecoveryWait) {
 	n.Monitor.AddSource(func(scrape monitor.Scrape) {
-		for _, wait := range n.ListRecoveryWaits() {
+		for _, wait := range listWaits() {
 			scrape.AddGauge("recovery_waiting_replicas", "Restarted replicas that wait until missing_node responds or remedy is applied.",
 				float64(wait.ReplicaCount), "missing_node", wait.MissingNode, "remedy", wait.Remedy)
 		}
 	})
+}
+
+// ReportRecoveryWaits logs and publishes the silent nodes for which replicas of host wait,
+// until ctx ends. describeNode returns the fields of the same names in a pb.RecoveryWait.
+// Any results of listQuorumWaits, which may be nil, replace those waits, whose remedies would not help.
+func (n *Node) ReportRecoveryWaits(ctx context.Context, host *multiraft.Host, describeNode func(nodeID uint64) (missingNode, remedy string), listQuorumWaits func() []*pb.RecoveryWait) {
+	n.PublishWaitMetrics(n.ListRecoveryWaits)
 	logTimes := map[string]time.Time{}
 	for rpc.Sleep(ctx, recoveryWaitPollInterval) == nil {
 		var waits []*pb.RecoveryWait
