@@ -188,6 +188,7 @@ func (r *batchRunner) attemptTransaction(ctx context.Context, admission *runAdmi
 		return nil, err
 	}
 	times.commitStart = time.Now()
+	hasObserveTimedOut := errors.Is(ctx.Err(), context.DeadlineExceeded)
 	if !r.observer.Weak {
 		ack := binary.BigEndian.AppendUint64(nil, uint64(transaction.StartTimestamp()))
 		for _, row := range changedRows {
@@ -199,6 +200,9 @@ func (r *batchRunner) attemptTransaction(ctx context.Context, admission *runAdmi
 	r.isObserverBound.Store(err == nil && sample.isObserverBound())
 	if err == nil {
 		r.slots.recordCommit(sample)
+	} else if hasObserveTimedOut {
+		// err is not wrapped, since a transient error would not count toward quarantine.
+		return nil, fmt.Errorf("the call of Observe returned after the timeout of %s: %s", runTimeout, err.Error())
 	}
 	return results, classifyClusterError(err)
 }

@@ -92,3 +92,38 @@ func TestFailingRowThatKeepsBeingWrittenIsQuarantined(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+// Failure: the commit's timeout counts as an outage, so the row is never quarantined and Wait blocks.
+func TestRowWhoseObserveReturnsNilAfterTimeoutIsQuarantined(t *testing.T) {
+	for name, isWeak := range map[string]bool{"strong": false, "weak": true} {
+		t.Run(name, func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f, _, _ := startVirtualFixture(t)
+				var isSlow atomic.Bool
+				isSlow.Store(true)
+				target := observer.Observer{Name: "late", Table: "source", Column: "c", Weak: isWeak}
+				target.Observe = func(_ context.Context, transaction client.ReadWriter, _ []string) error {
+					if isSlow.Load() {
+						time.Sleep(61 * time.Second)
+					}
+					transaction.Set(newKey("derived", "row"), nil)
+					return nil
+				}
+				f.startWorkerWithOptions(observer.Options{Logger: slog.New(slog.DiscardHandler)}, target)
+				writeSource := func() client.Timestamp {
+					return f.commitWrites(func(transaction client.ReadWriter) { transaction.Set(newKey("source", "row"), nil) })
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+				defer cancel()
+				_, err := observer.Wait(ctx, f.client, target, writeSource())
+				isSlow.Store(false)
+				require.NoError(t, ctx.Err())
+				require.ErrorAs(t, err, new(*observer.BlockedError))
+				require.ErrorContains(t, err, "Observe returned after the timeout of 1m0s")
+
+				_, err = observer.Wait(ctx, f.client, target, writeSource())
+				require.NoError(t, err)
+			})
+		})
+	}
+}
