@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -134,7 +135,8 @@ var errRestart = errors.New("view restarts at an earlier snapshot")
 // View runs read on a recent snapshot whose reads wait for no transaction, and
 // returns its timestamp. That is the stable timestamp of the first shard that
 // read touches; if a lock in another shard is in the way, read runs again at that
-// shard's lower stable timestamp. The snapshot is never below minimum, even if
+// shard's lower stable timestamp. It may also run again at a lower one while the
+// coordinators are slow or unavailable. The snapshot is never below minimum, even if
 // that means waiting. If read touches no shard, the result is a new timestamp.
 func (c *Client) View(ctx context.Context, minimum Timestamp, read func(Reader) error) (Timestamp, error) {
 	if _, err := c.checkAllocated(ctx, minimum); err != nil {
@@ -161,13 +163,14 @@ func (c *Client) ViewFrom(ctx context.Context, minimum Token, read func(Reader) 
 }
 
 func (c *Client) runView(ctx context.Context, minimum Timestamp, read func(Reader) error) (Timestamp, error) {
-	for timestamp := uint64(0); ; {
+	for timestamp, floor := uint64(0), uint64(0); ; {
 		clock, timeline := newFixedClock(timestamp), c.router.GetTimeline()
+		clock.floor.Raise(floor)
 		// Only a deposed leader is below the client's StableTimestamp, and it then refuses the read.
 		clock.minimum = max(uint64(minimum), timeline.StableTimestamp.Load(), 1)
 		clock.preferred = timeline.PreferredTimestamp.Load()
 		err := read(&reader{router: c.router, clock: clock})
-		if timestamp = clock.restartTimestamp.Load(); timestamp != 0 {
+		if timestamp, floor = clock.restartTimestamp.Load(), clock.floor.Load(); timestamp != 0 {
 			continue
 		}
 		if clock.timestamp.Load() == 0 && err == nil {
@@ -197,7 +200,9 @@ type readClock struct {
 	// minimum and preferred are zero except in a View.
 	minimum, preferred uint64
 	restartTimestamp   atomic.Uint64
-	mutex              sync.Mutex
+	// floor is the greatest ViewFloor of the responses.
+	floor routing.Maximum[uint64]
+	mutex sync.Mutex
 }
 
 func newFixedClock(timestamp uint64) *readClock {
@@ -207,12 +212,13 @@ func newFixedClock(timestamp uint64) *readClock {
 }
 
 func (c *readClock) newRequest(isCounter bool) *pb.ReadRequest {
-	return &pb.ReadRequest{Timestamp: c.timestamp.Load(), MinTimestamp: c.minimum, PreferredTimestamp: c.preferred, IsCounter: isCounter}
+	return &pb.ReadRequest{Timestamp: c.timestamp.Load(), MinTimestamp: c.minimum, PreferredTimestamp: c.preferred, ViewFloor: c.floor.Load(), IsCounter: isCounter}
 }
 
 // acceptResponse reports whether the response was read at the clock's timestamp.
 // If not, a parallel request chose the timestamp first, and this one is repeated.
 func (c *readClock) acceptResponse(response *pb.ReadResponse) (bool, error) {
+	c.floor.Raise(response.ViewFloor)
 	if response.IsRestart {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

@@ -15,7 +15,7 @@ func (c *Client) GetStableTimestampOfRange(ctx context.Context, rows Range) (Tim
 		return 0, err
 	}
 	stable := Timestamp(math.MaxUint64)
-	err = c.visitProgress(ctx, start, end, &pb.ProgressRequest{}, func(shard *pb.ProgressResponse) { stable = min(stable, Timestamp(shard.StableTimestamp)) })
+	err = c.visitProgress(ctx, start, end, &pb.ProgressRequest{RaisesViewFloor: true}, func(shard *pb.ProgressResponse) { stable = min(stable, Timestamp(shard.StableTimestamp)) })
 	if err != nil {
 		return 0, err
 	}

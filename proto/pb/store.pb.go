@@ -1923,7 +1923,11 @@ type ReadRequest struct {
 	// Raises the timestamp that zero selects, but not the one that avoids a lock.
 	// Only a leader that was confirmed after its allocation answers.
 	PreferredTimestamp uint64 `protobuf:"varint,9,opt,name=preferred_timestamp,json=preferredTimestamp,proto3" json:"preferred_timestamp,omitempty"`
-	IsCounter          bool   `protobuf:"varint,3,opt,name=is_counter,json=isCounter,proto3" json:"is_counter,omitempty"`
+	// The greatest view_floor of the View's responses so far. If it is not zero, a read whose
+	// confirmation is delayed may name a confirmed timestamp at or above it, as for a lock.
+	// Only a leader that was confirmed after the request names a timestamp below it.
+	ViewFloor uint64 `protobuf:"varint,10,opt,name=view_floor,json=viewFloor,proto3" json:"view_floor,omitempty"`
+	IsCounter bool   `protobuf:"varint,3,opt,name=is_counter,json=isCounter,proto3" json:"is_counter,omitempty"`
 	// The cells to get, sorted. If there are none, the request is a scan.
 	Keys []*Cell `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
 	// For a scan: the only column to return, if any.
@@ -2002,6 +2006,13 @@ func (x *ReadRequest) GetMinTimestamp() uint64 {
 func (x *ReadRequest) GetPreferredTimestamp() uint64 {
 	if x != nil {
 		return x.PreferredTimestamp
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetViewFloor() uint64 {
+	if x != nil {
+		return x.ViewFloor
 	}
 	return 0
 }
@@ -2106,8 +2117,11 @@ type ReadResponse struct {
 	// the scanned ones that have a lock which can commit at or below timestamp, if there are any.
 	PreviousLockedRow []byte `protobuf:"bytes,17,opt,name=previous_locked_row,json=previousLockedRow,proto3" json:"previous_locked_row,omitempty"`
 	NextLockedRow     []byte `protobuf:"bytes,18,opt,name=next_locked_row,json=nextLockedRow,proto3" json:"next_locked_row,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For the first read of a View: at least each stable timestamp that a leader of
+	// these rows had reported with raises_view_floor before the request.
+	ViewFloor     uint64 `protobuf:"varint,19,opt,name=view_floor,json=viewFloor,proto3" json:"view_floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -2208,6 +2222,13 @@ func (x *ReadResponse) GetNextLockedRow() []byte {
 		return x.NextLockedRow
 	}
 	return nil
+}
+
+func (x *ReadResponse) GetViewFloor() uint64 {
+	if x != nil {
+		return x.ViewFloor
+	}
+	return 0
 }
 
 type PrewriteRequest struct {
@@ -3627,8 +3648,10 @@ type ProgressRequest struct {
 	ExpectsBackfill bool `protobuf:"varint,400,opt,name=expects_backfill,json=expectsBackfill,proto3" json:"expects_backfill,omitempty"`
 	// The leader answers only once it has reached a quorum and the commit registry. v0.4.0 ignores this.
 	ConfirmsLeadership bool `protobuf:"varint,530,opt,name=confirms_leadership,json=confirmsLeadership,proto3" json:"confirms_leadership,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The caller relies on later Views not being below the stable timestamp of the response.
+	RaisesViewFloor bool `protobuf:"varint,531,opt,name=raises_view_floor,json=raisesViewFloor,proto3" json:"raises_view_floor,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ProgressRequest) Reset() {
@@ -3678,6 +3701,13 @@ func (x *ProgressRequest) GetExpectsBackfill() bool {
 func (x *ProgressRequest) GetConfirmsLeadership() bool {
 	if x != nil {
 		return x.ConfirmsLeadership
+	}
+	return false
+}
+
+func (x *ProgressRequest) GetRaisesViewFloor() bool {
+	if x != nil {
+		return x.RaisesViewFloor
 	}
 	return false
 }
@@ -4952,13 +4982,16 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\rColumnAddress\x12\x1d\n" +
 	"\n" +
 	"is_counter\x18\x01 \x01(\bR\tisCounter\x12\x16\n" +
-	"\x06column\x18\x02 \x01(\fR\x06column\"\xbf\x04\n" +
+	"\x06column\x18\x02 \x01(\fR\x06column\"\xde\x04\n" +
 	"\vReadRequest\x12 \n" +
 	"\vis_indexing\x18\xe2\x04 \x01(\bR\n" +
 	"isIndexing\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12#\n" +
 	"\rmin_timestamp\x18\x02 \x01(\x04R\fminTimestamp\x12/\n" +
 	"\x13preferred_timestamp\x18\t \x01(\x04R\x12preferredTimestamp\x12\x1d\n" +
+	"\n" +
+	"view_floor\x18\n" +
+	" \x01(\x04R\tviewFloor\x12\x1d\n" +
 	"\n" +
 	"is_counter\x18\x03 \x01(\bR\tisCounter\x12\"\n" +
 	"\x04keys\x18\x04 \x03(\v2\x0e.cutwater.CellR\x04keys\x12\x16\n" +
@@ -4971,7 +5004,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x11includes_reserved\x18< \x01(\bR\x10includesReserved\x12:\n" +
 	"\fstart_column\x18= \x01(\v2\x17.cutwater.ColumnAddressR\vstartColumn\x12'\n" +
 	"\x0fpartition_index\x18P \x01(\rR\x0epartitionIndex\x12'\n" +
-	"\x0fpartition_count\x18Q \x01(\rR\x0epartitionCount\"\x81\x03\n" +
+	"\x0fpartition_count\x18Q \x01(\rR\x0epartitionCount\"\xa0\x03\n" +
 	"\fReadResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1d\n" +
 	"\n" +
@@ -4985,7 +5018,9 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\n" +
 	"split_rows\x18\x10 \x03(\fR\tsplitRows\x12.\n" +
 	"\x13previous_locked_row\x18\x11 \x01(\fR\x11previousLockedRow\x12&\n" +
-	"\x0fnext_locked_row\x18\x12 \x01(\fR\rnextLockedRow\"\xfe\x02\n" +
+	"\x0fnext_locked_row\x18\x12 \x01(\fR\rnextLockedRow\x12\x1d\n" +
+	"\n" +
+	"view_floor\x18\x13 \x01(\x04R\tviewFloor\"\xfe\x02\n" +
 	"\x0fPrewriteRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12\x1f\n" +
 	"\vprimary_row\x18\x02 \x01(\fR\n" +
@@ -5124,11 +5159,12 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x14attempt_microseconds\x18\x03 \x01(\x04R\x13attemptMicroseconds\x12#\n" +
 	"\rreserves_cell\x18\x04 \x01(\bR\freservesCell\x12*\n" +
 	"\x10excludes_writers\x18\x90\x03 \x01(\bR\x0fexcludesWriters\x12*\n" +
-	"\x10ends_reservation\x18\x91\x03 \x01(\bR\x0fendsReservation\"\x8b\x01\n" +
+	"\x10ends_reservation\x18\x91\x03 \x01(\bR\x0fendsReservation\"\xb8\x01\n" +
 	"\x0fProgressRequest\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12*\n" +
 	"\x10expects_backfill\x18\x90\x03 \x01(\bR\x0fexpectsBackfill\x120\n" +
-	"\x13confirms_leadership\x18\x92\x04 \x01(\bR\x12confirmsLeadership\"\x98\x04\n" +
+	"\x13confirms_leadership\x18\x92\x04 \x01(\bR\x12confirmsLeadership\x12+\n" +
+	"\x11raises_view_floor\x18\x93\x04 \x01(\bR\x0fraisesViewFloor\"\x98\x04\n" +
 	"\x10ProgressResponse\x12)\n" +
 	"\x10stable_timestamp\x18\x01 \x01(\x04R\x0fstableTimestamp\x12/\n" +
 	"\x13processed_timestamp\x18\x02 \x01(\x04R\x12processedTimestamp\x12\x18\n" +

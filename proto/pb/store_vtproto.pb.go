@@ -707,6 +707,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.Timestamp = m.Timestamp
 	r.MinTimestamp = m.MinTimestamp
 	r.PreferredTimestamp = m.PreferredTimestamp
+	r.ViewFloor = m.ViewFloor
 	r.IsCounter = m.IsCounter
 	r.Limit = m.Limit
 	r.MaxValueBytes = m.MaxValueBytes
@@ -752,6 +753,7 @@ func (m *ReadResponse) CloneVT() *ReadResponse {
 	r.IsRestart = m.IsRestart
 	r.ResumeColumn = m.ResumeColumn.CloneVT()
 	r.Sum = m.Sum.CloneVT()
+	r.ViewFloor = m.ViewFloor
 	if rhs := m.Cells; rhs != nil {
 		tmpContainer := make([]*Cell, len(rhs))
 		for k, v := range rhs {
@@ -1289,6 +1291,7 @@ func (m *ProgressRequest) CloneVT() *ProgressRequest {
 	r.Observer = m.Observer
 	r.ExpectsBackfill = m.ExpectsBackfill
 	r.ConfirmsLeadership = m.ConfirmsLeadership
+	r.RaisesViewFloor = m.RaisesViewFloor
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3159,6 +3162,9 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 	if this.PreferredTimestamp != that.PreferredTimestamp {
 		return false
 	}
+	if this.ViewFloor != that.ViewFloor {
+		return false
+	}
 	if this.SinceTimestamp != that.SinceTimestamp {
 		return false
 	}
@@ -3238,6 +3244,9 @@ func (this *ReadResponse) EqualVT(that *ReadResponse) bool {
 		return false
 	}
 	if string(this.NextLockedRow) != string(that.NextLockedRow) {
+		return false
+	}
+	if this.ViewFloor != that.ViewFloor {
 		return false
 	}
 	if !this.ResumeColumn.EqualVT(that.ResumeColumn) {
@@ -3966,6 +3975,9 @@ func (this *ProgressRequest) EqualVT(that *ProgressRequest) bool {
 		return false
 	}
 	if this.ConfirmsLeadership != that.ConfirmsLeadership {
+		return false
+	}
+	if this.RaisesViewFloor != that.RaisesViewFloor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6317,6 +6329,11 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.ViewFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ViewFloor))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.PreferredTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreferredTimestamp))
 		i--
@@ -6422,6 +6439,13 @@ func (m *ReadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xea
+	}
+	if m.ViewFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ViewFloor))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if len(m.NextLockedRow) > 0 {
 		i -= len(m.NextLockedRow)
@@ -7832,6 +7856,18 @@ func (m *ProgressRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RaisesViewFloor {
+		i--
+		if m.RaisesViewFloor {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.ConfirmsLeadership {
 		i--
@@ -9706,6 +9742,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 	if m.PreferredTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreferredTimestamp))
 	}
+	if m.ViewFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ViewFloor))
+	}
 	if m.SinceTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SinceTimestamp))
 	}
@@ -9772,6 +9811,9 @@ func (m *ReadResponse) SizeVT() (n int) {
 	l = len(m.NextLockedRow)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ViewFloor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ViewFloor))
 	}
 	if m.ResumeColumn != nil {
 		l = m.ResumeColumn.SizeVT()
@@ -10285,6 +10327,9 @@ func (m *ProgressRequest) SizeVT() (n int) {
 		n += 3
 	}
 	if m.ConfirmsLeadership {
+		n += 3
+	}
+	if m.RaisesViewFloor {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -14869,6 +14914,25 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ViewFloor", wireType)
+			}
+			m.ViewFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ViewFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SinceTimestamp", wireType)
@@ -15330,6 +15394,25 @@ func (m *ReadResponse) UnmarshalVT(dAtA []byte) error {
 				m.NextLockedRow = []byte{}
 			}
 			iNdEx = postIndex
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ViewFloor", wireType)
+			}
+			m.ViewFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ViewFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 61:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ResumeColumn", wireType)
@@ -18522,6 +18605,26 @@ func (m *ProgressRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ConfirmsLeadership = bool(v != 0)
+		case 531:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaisesViewFloor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RaisesViewFloor = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25065,6 +25168,25 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ViewFloor", wireType)
+			}
+			m.ViewFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ViewFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SinceTimestamp", wireType)
@@ -25513,6 +25635,25 @@ func (m *ReadResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.NextLockedRow = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ViewFloor", wireType)
+			}
+			m.ViewFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ViewFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 61:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ResumeColumn", wireType)
@@ -28707,6 +28848,26 @@ func (m *ProgressRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ConfirmsLeadership = bool(v != 0)
+		case 531:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaisesViewFloor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RaisesViewFloor = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -26,6 +26,9 @@ func GetProgress(l *leader.Leader, c leader.Call, request *pb.ProgressRequest) (
 	}
 	defer l.UnlockIndexes()
 	response := computeProgress(l, indexes, column, c.Start, c.End)
+	if request.RaisesViewFloor {
+		l.RaiseViewFloor(response.StableTimestamp)
+	}
 	response.RegistryDelayMs = uint32(l.Replica.Group.GetRegistryDelay().Milliseconds())
 	return response, nil
 }

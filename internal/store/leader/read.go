@@ -3,6 +3,7 @@ package leader
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -23,7 +24,12 @@ const (
 
 // ServeRead serves an admitted get or scan.
 func (l *Leader) ServeRead(c Call, request *pb.ReadRequest) (*pb.ReadResponse, error) {
+	// readWithSum may set the timestamp of request.
+	needsViewFloor := isViewStart(request)
 	response, err := l.readWithSum(c, request)
+	if err == nil && needsViewFloor {
+		response.ViewFloor = l.reads.viewFloor.Load()
+	}
 	return response, cmp.Or(c.CheckRestoreUnchanged(l), err)
 }
 
@@ -36,8 +42,8 @@ func (l *Leader) readWithSum(c Call, request *pb.ReadRequest) (*pb.ReadResponse,
 	sumCall := c
 	sumCall.Request = &pb.Request{Id: c.Id, Start: c.Start, End: rowcodec.GetSuccessor(c.Start)}
 	sum, err := l.readCells(sumCall, &pb.ReadRequest{
-		Timestamp: request.Timestamp, MinTimestamp: request.MinTimestamp, PreferredTimestamp: request.PreferredTimestamp, IsCounter: true,
-		Keys: []*pb.Cell{{Row: c.Start, Column: request.SumColumn}},
+		Timestamp: request.Timestamp, MinTimestamp: request.MinTimestamp, PreferredTimestamp: request.PreferredTimestamp, ViewFloor: request.ViewFloor,
+		IsCounter: true, Keys: []*pb.Cell{{Row: c.Start, Column: request.SumColumn}},
 	})
 	if err != nil || sum.IsRestart {
 		return sum, err
@@ -57,7 +63,7 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 	}
 	// A deposed leader would choose a timestamp below a takedown that its successor has confirmed. The
 	// check needs no coordinator, since default queries continue without them.
-	if isViewStart := request.Timestamp == 0 && request.MinTimestamp != 0; isViewStart && l.Replica.Group.ConfirmQuorum(l.Term) != nil {
+	if isViewStart(request) && l.Replica.Group.ConfirmQuorum(l.Term) != nil {
 		return nil, pb.ErrWrongStore
 	}
 	l.reads.mutex.Lock()
@@ -74,8 +80,13 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 	if response.Timestamp == 0 {
 		response.Timestamp = max(lockFreeTimestamp, request.PreferredTimestamp)
 	}
-	if timestamp := max(response.Timestamp, request.PreferredTimestamp); timestamp > max(confirmed, l.reads.confirmedBound.Load()) {
-		if err := l.confirmTimestamp(c, timestamp, request.MinTimestamp != 0); err != nil {
+	call := readCall{c, l}
+	confirmed = max(confirmed, l.reads.confirmedBound.Load())
+	if timestamp := max(response.Timestamp, request.PreferredTimestamp); timestamp > confirmed {
+		canRestart := request.ViewFloor != 0 && confirmed >= max(request.ViewFloor, lockFreeTimestamp, request.PreferredTimestamp)
+		if err := call.confirmTimestamp(timestamp, request.MinTimestamp != 0, canRestart); errors.Is(err, errConfirmationOverdue) {
+			return call.restartAtConfirmed(confirmed)
+		} else if err != nil {
 			return nil, err
 		}
 	}
@@ -87,7 +98,7 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 		for _, lock := range candidates {
 			for lock = read.FindBlocker(lock); lock != nil; lock = read.FindBlocker(lock) {
 				if request.MinTimestamp != 0 && lockFreeTimestamp < response.Timestamp {
-					return &pb.ReadResponse{Timestamp: lockFreeTimestamp, IsRestart: true}, nil
+					return call.restartBelowLock(lockFreeTimestamp, request.ViewFloor)
 				}
 				l.set.Events.Record(events.LockWait, 1)
 				if err := l.waitForSignal(c, lock.Released()); err != nil {
@@ -134,19 +145,6 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 		return nil, pb.ErrPending
 	}
 	return response, err
-}
-
-// confirmTimestamp confirms the leadership for a read at timestamp. The Views that start in one shard bring
-// its stable timestamp to the others. That has been allocated, so the first confirmation holds for all of them.
-func (l *Leader) confirmTimestamp(c Call, timestamp uint64, isView bool) error {
-	if isView && l.reads.confirmedViewTimestamp.Load() == timestamp {
-		return nil
-	}
-	err := c.confirmLeadership(l)
-	if isView && err == nil {
-		l.reads.confirmedViewTimestamp.Store(timestamp)
-	}
-	return err
 }
 
 // validateRead rejects a read that the shard would serve wrongly or only in part.

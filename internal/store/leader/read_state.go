@@ -20,7 +20,11 @@ type readState struct {
 	confirmedBound routing.Maximum[uint64]
 	// confirmedViewTimestamp covers no lower timestamp, since it may be of a lost timeline.
 	confirmedViewTimestamp atomic.Uint64
-	rollups                map[counterAddress]struct{}
+	// viewFloor is pb.ReadResponse.ViewFloor.
+	viewFloor routing.Maximum[uint64]
+	// overdueConfirmationCount counts the confirmations in flight that have exceeded viewConfirmationTimeout.
+	overdueConfirmationCount atomic.Int32
+	rollups                  map[counterAddress]struct{}
 	// sampledCounters has the hashes of the counters of recent samples, each in one possible slot.
 	sampledCounters [256]atomic.Uint32
 	load            loadMeter

@@ -98,6 +98,8 @@ func (l *Leader) AdvanceStableTimestamp(timestamp uint64, isConfirmed bool) {
 			})
 			return
 		}
+		// This exceeds every stable timestamp that an earlier leader of these rows has reported.
+		l.RaiseViewFloor(timestamp)
 		l.indexes.Locks.DisconnectInheritedLocks(time.Now())
 		defer close(l.hasStable)
 	}
