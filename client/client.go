@@ -144,6 +144,7 @@ func (c *Client) UpdateWithOptions(ctx context.Context, options WriteOptions, up
 		}
 		reservation.stopRenewal()
 		reservation.removeUnusedKeys(transaction.writes)
+		reservation.recordReadLocks(transaction.writes)
 		writesContendedKey := firstStart != 0 && transaction.writes.hasCellWrite(contendedKey)
 		timestamp, err := transaction.CommitWithOptions(ctx, options)
 		conflict, isConflict := errors.AsType[*ConflictError](err)

@@ -35,6 +35,8 @@ type cellReservation struct {
 	failureCount int
 	// reservedKeys is the value of keys at the last reservation, or nil after its release.
 	reservedKeys []Key
+	// readLockedKeys has the cells that the last attempt has locked for reading, and not written.
+	readLockedKeys map[Key]bool
 	// isExpired is set if the attempt has outlasted the renewals.
 	isExpired  bool
 	firstStart Timestamp
@@ -95,7 +97,9 @@ func (r *cellReservation) sendRequests(ctx context.Context, endsReservation bool
 	var requests sync.WaitGroup
 	for _, key := range r.reservedKeys {
 		requests.Go(func() {
-			_ = r.client.awaitRetry(ctx, key, &pb.AwaitRetryRequest{FirstStartTimestamp: uint64(r.firstStart), ExcludesWriters: true, EndsReservation: endsReservation})
+			_ = r.client.awaitRetry(ctx, key, &pb.AwaitRetryRequest{
+				FirstStartTimestamp: uint64(r.firstStart), ExcludesWriters: true, EndsReservation: endsReservation, AdmitsReadLocks: r.readLockedKeys[key],
+			})
 		})
 	}
 	requests.Wait()
@@ -107,6 +111,24 @@ func (r *cellReservation) stopRenewal() {
 		close(r.stopped)
 		r.renewal.Wait()
 		r.stopped = nil
+	}
+}
+
+// recordReadLocks sets readLockedKeys if the next loss can reserve cells. The commit releases writes.
+func (r *cellReservation) recordReadLocks(writes *writeBuffer) {
+	if r.lossCount+1 < maxLossCount {
+		return
+	}
+	r.readLockedKeys = map[Key]bool{}
+	// The write of a cell sorts before its read lock.
+	var writtenKey Key
+	for _, w := range writes.listWritesFrom(nil, nil) {
+		mutation := writes.getMutation(w)
+		if key := decodeKey(writes.getRow(w), mutation.Column); mutation.WritesCell() {
+			writtenKey = key
+		} else if mutation.Operation == rowcodec.OperationReadLock && key != writtenKey {
+			r.readLockedKeys[key] = true
+		}
 	}
 }
 

@@ -8,18 +8,12 @@
 | A failover loses a covered lease. | [Fixed](bug-covered-lease-lost-at-failover.md) |
 | A feed yields to an earlier shortage. | [Fixed](bug-feed-yields-to-earlier-shortage.md) |
 | A drain ignores a running one. | [Fixed](bug-drain-ignores-running-drain.md) |
-| The reservation of a read lock excludes other read locks. | Open as `reserved-read-lock-delays-readers`, see below |
+| The reservation of a read lock excludes other read locks. | [Fixed](bug-reserved-read-lock-delays-readers.md) |
 | Six coordinators fail every ingest at a round trip of 2 s. | Not reproduced, see below |
 | A silent leader that runs v0.4.0 stays while a follower is down. | Not tested. [The fix](bug-health-silent-leader-stays-while-follower-is-down.md) needs the leader's part, so only its upgrade helps. |
 | In a rebuild, `status` says that the leader "has restarted and waits". | Not changed. All waits share that text, and its remedy is right. |
 | In a rebuild with mixed releases, the remedy in `status` lacks the cluster ID. | Not tested. The log has the ID. |
 | `CheckConnection` misjudges a link of low bandwidth, or a View's lease fails. | Not tested. Neither has a suspected cause. |
-
-## The reservation of a read lock
-
-After four conflicts, an `Update` reserves the cells on which it lost, also those that it only locks for reading. Younger read locks then wait for that attempt, although they could not abort it. No answer is wrong. `TestReservationOfReadLockAdmitsOtherReadLocks` is marked as expected to fail.
-
-No fix was attempted. It needs a new field in `AwaitRetryRequest`, and the kind of each lock after the commit, which has by then released the write buffer.
 
 ## Six delayed coordinators
 

@@ -3564,6 +3564,8 @@ type AwaitRetryRequest struct {
 	ExcludesWriters bool `protobuf:"varint,400,opt,name=excludes_writers,json=excludesWriters,proto3" json:"excludes_writers,omitempty"`
 	// With excludes_writers: the request ends that reservation instead.
 	EndsReservation bool `protobuf:"varint,401,opt,name=ends_reservation,json=endsReservation,proto3" json:"ends_reservation,omitempty"`
+	// With excludes_writers: the transaction only has a read lock on the cell, so other read locks do not yield.
+	AdmitsReadLocks bool `protobuf:"varint,402,opt,name=admits_read_locks,json=admitsReadLocks,proto3" json:"admits_read_locks,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -3636,6 +3638,13 @@ func (x *AwaitRetryRequest) GetExcludesWriters() bool {
 func (x *AwaitRetryRequest) GetEndsReservation() bool {
 	if x != nil {
 		return x.EndsReservation
+	}
+	return false
+}
+
+func (x *AwaitRetryRequest) GetAdmitsReadLocks() bool {
+	if x != nil {
+		return x.AdmitsReadLocks
 	}
 	return false
 }
@@ -5152,14 +5161,15 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\vshard_start\x18( \x01(\fR\n" +
 	"shardStart\x124\n" +
 	"\x06claims\x18\x01 \x03(\v2\x1c.cutwater.FinishClaimRequestR\x06claims\x12!\n" +
-	"\fcommit_index\x18) \x01(\x04R\vcommitIndex\"\x8f\x02\n" +
+	"\fcommit_index\x18) \x01(\x04R\vcommitIndex\"\xbc\x02\n" +
 	"\x11AwaitRetryRequest\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\fR\x06column\x122\n" +
 	"\x15first_start_timestamp\x18\x02 \x01(\x04R\x13firstStartTimestamp\x121\n" +
 	"\x14attempt_microseconds\x18\x03 \x01(\x04R\x13attemptMicroseconds\x12#\n" +
 	"\rreserves_cell\x18\x04 \x01(\bR\freservesCell\x12*\n" +
 	"\x10excludes_writers\x18\x90\x03 \x01(\bR\x0fexcludesWriters\x12*\n" +
-	"\x10ends_reservation\x18\x91\x03 \x01(\bR\x0fendsReservation\"\xb8\x01\n" +
+	"\x10ends_reservation\x18\x91\x03 \x01(\bR\x0fendsReservation\x12+\n" +
+	"\x11admits_read_locks\x18\x92\x03 \x01(\bR\x0fadmitsReadLocks\"\xb8\x01\n" +
 	"\x0fProgressRequest\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12*\n" +
 	"\x10expects_backfill\x18\x90\x03 \x01(\bR\x0fexpectsBackfill\x120\n" +

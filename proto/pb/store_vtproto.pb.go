@@ -1267,6 +1267,7 @@ func (m *AwaitRetryRequest) CloneVT() *AwaitRetryRequest {
 	r.ReservesCell = m.ReservesCell
 	r.ExcludesWriters = m.ExcludesWriters
 	r.EndsReservation = m.EndsReservation
+	r.AdmitsReadLocks = m.AdmitsReadLocks
 	if rhs := m.Column; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3950,6 +3951,9 @@ func (this *AwaitRetryRequest) EqualVT(that *AwaitRetryRequest) bool {
 		return false
 	}
 	if this.EndsReservation != that.EndsReservation {
+		return false
+	}
+	if this.AdmitsReadLocks != that.AdmitsReadLocks {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7773,6 +7777,18 @@ func (m *AwaitRetryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AdmitsReadLocks {
+		i--
+		if m.AdmitsReadLocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.EndsReservation {
 		i--
 		if m.EndsReservation {
@@ -10307,6 +10323,9 @@ func (m *AwaitRetryRequest) SizeVT() (n int) {
 		n += 3
 	}
 	if m.EndsReservation {
+		n += 3
+	}
+	if m.AdmitsReadLocks {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -18482,6 +18501,26 @@ func (m *AwaitRetryRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EndsReservation = bool(v != 0)
+		case 402:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmitsReadLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AdmitsReadLocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -28721,6 +28760,26 @@ func (m *AwaitRetryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.EndsReservation = bool(v != 0)
+		case 402:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmitsReadLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AdmitsReadLocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,7 +12,6 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // repeatInBackground calls each of actions in a loop until the test ends.
@@ -162,6 +161,43 @@ func TestReservationOfReadLockAdmitsOtherReadLocks(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, 5, attemptCount)
 		require.NoError(t, commitWithReadLock())
-		knownbug.ExpectFailure(t, "reserved-read-lock-delays-readers", func(t require.TestingT) { require.NoError(t, errorWhileReserved) })
+		require.NoError(t, errorWhileReserved)
 	})
+}
+
+func TestReservationExcludesTheLocksThatWouldAbortItsUpdate(t *testing.T) {
+	lockForRead := func(transaction client.ReadWriter) { transaction.LockForRead(parseKey("t:a")) }
+	write := func(transaction client.ReadWriter) { transaction.Set(parseKey("t:a"), nil) }
+	for name, test := range map[string]struct{ lockReserved, lockOther func(client.ReadWriter) }{
+		"read lock excludes write": {lockForRead, write},
+		"read lock with write excludes read lock": {func(transaction client.ReadWriter) {
+			lockForRead(transaction)
+			write(transaction)
+		}, lockForRead},
+	} {
+		t.Run(name, func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f, attemptCount := startFixture(t, clustertest.Options{}), 0
+				_, err := f.client.Update(f.ctx, func(transaction client.ReadWriter) error {
+					test.lockReserved(transaction)
+					transaction.Set(parseKey("t:b"), nil)
+					if attemptCount++; attemptCount <= 4 {
+						f.setCells("x", "t:a")
+						return nil
+					}
+					ctx, cancel := context.WithTimeout(f.ctx, time.Second)
+					defer cancel()
+					_, err := f.client.Update(ctx, func(other client.ReadWriter) error {
+						test.lockOther(other)
+						other.Set(parseKey("t:c"), nil)
+						return nil
+					})
+					require.Error(t, err, "the cell is still reserved")
+					return nil
+				})
+				require.NoError(t, err)
+				require.Equal(t, 5, attemptCount)
+			})
+		})
+	}
 }

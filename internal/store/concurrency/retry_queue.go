@@ -45,6 +45,8 @@ type retryQueue struct {
 	reservedBy uint64
 	// excludesWriters makes younger writes conflict too, until that writer or an older one has its turn.
 	excludesWriters bool
+	// admitsReadLocks is set if that transaction only has a read lock on the cell, which no other read lock aborts.
+	admitsReadLocks bool
 }
 
 func (q *retryQueue) getDoubledCount() int { return max(2*q.admittedCount, 1) }
@@ -77,6 +79,7 @@ func (m *Manager) EnqueueRetry(row []byte, request *pb.AwaitRetryRequest, now ti
 			duration = timing.LockTTL
 		}
 		q.reservedUntil, q.reservedBy, q.excludesWriters = now.Add(duration), request.FirstStartTimestamp, request.ExcludesWriters
+		q.admitsReadLocks = request.AdmitsReadLocks
 	}
 	retry := q.addRetry(request)
 	if request.ExcludesWriters {
@@ -137,7 +140,7 @@ func (m *Manager) isReserved(cell cellHash, firstStartTimestamp uint64) bool {
 
 // mustYield reports whether a lock on cell would overtake an older writer.
 func (m *Manager) mustYield(cell cellHash, isWrite bool, firstStartTimestamp uint64) bool {
-	if m.isReserved(cell, firstStartTimestamp) && (!isWrite || m.retryQueues[cell].excludesWriters) {
+	if q := m.retryQueues[cell]; m.isReserved(cell, firstStartTimestamp) && (isWrite && q.excludesWriters || !isWrite && !q.admitsReadLocks) {
 		return true
 	}
 	return !isWrite && slices.ContainsFunc(m.waitingWrites[cell], func(w *ConditionalWrite) bool { return w.request.StartTimestamp < firstStartTimestamp })
