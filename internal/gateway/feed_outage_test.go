@@ -118,3 +118,19 @@ func TestRangeCheckpointsOfShardsWithLongBoundsStaySmall(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+// Failure: the extension of each range waits for the lock until its own timeout.
+func TestCheckpointOfManyRangesWaitsOnceForLockOfOtherRow(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startRollbackFixture(t, 1)
+		holdUndecidedLock(t.Context(), t, f.cluster, lockedKey)
+		ranges := make([]client.Range, 40)
+		for index := range ranges {
+			ranges[index] = client.NewPrefixRange(lockedKey.Table, fmt.Sprintf("tenant-%02d/", index))
+		}
+		startTime := time.Now()
+		_, err := f.service.cluster.NewCheckpointOfRanges(t.Context(), ranges...)
+		require.NoError(t, err)
+		require.Less(t, time.Since(startTime), 5*time.Second)
+	})
+}
