@@ -54,19 +54,23 @@ func (v Version) convertToVersion7() (Version, error) {
 	return NewVersion(page)
 }
 
-// version8Start is the first snapshot of cluster version 8, in the history that begins at historyStart.
-type version8Start struct{ timestamp, historyStart client.Timestamp }
+// version8Start is the first snapshot of cluster version 8. historyStart and timeline are those
+// of the client before the read: a restore or a rollback can remove it.
+type version8Start struct {
+	timestamp, historyStart client.Timestamp
+	timeline                client.Timeline
+}
 
 // IsVersion8Snapshot reports whether the exports and feeds of snapshot have the fields of cluster
 // version 8. That holds from the first ConfigureRankingViews at that version on.
 func (x *Index) IsVersion8Snapshot(ctx context.Context, snapshot *client.Snapshot) (bool, error) {
-	historyStart := x.cluster.GetHistoryStart()
-	if start := x.version8Start.Load(); start != nil && start.historyStart == historyStart && start.timestamp <= snapshot.Timestamp() {
+	historyStart, timeline := x.cluster.GetHistoryStart(), x.cluster.GetTimeline()
+	if start := x.version8Start.Load(); start != nil && start.historyStart == historyStart && start.timeline == timeline && start.timestamp <= snapshot.Timestamp() {
 		return true, nil
 	}
 	cell, err := snapshot.Get(ctx, schema.ReferrerPartitionKey)
 	if err == nil && cell.Exists {
-		x.version8Start.Store(&version8Start{cell.Timestamp, historyStart})
+		x.version8Start.Store(&version8Start{cell.Timestamp, historyStart, timeline})
 	}
 	return cell.Exists, err
 }

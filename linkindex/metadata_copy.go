@@ -37,7 +37,7 @@ func hashSuffixList(suffixList []byte) []byte {
 // Every gateway calls it at its start, after a restore, and once the ranking views are complete.
 func (x *Index) StoreMetadataCopy(ctx context.Context) error {
 	return admin.New(x.cluster).StoreMetadataCopy(ctx, func() ([]byte, error) {
-		historyStart := x.cluster.GetHistoryStart()
+		historyStart, timeline := x.cluster.GetHistoryStart(), x.cluster.GetTimeline()
 		snapshot, err := x.cluster.NewSnapshot(ctx)
 		if err != nil {
 			return nil, err
@@ -54,15 +54,15 @@ func (x *Index) StoreMetadataCopy(ctx context.Context) error {
 		if cells[2].Exists {
 			stored.Version8Start = cells[2].Timestamp
 		}
-		x.cacheVersion8Start(stored, historyStart)
+		x.cacheVersion8Start(stored, historyStart, timeline)
 		return json.Marshal(stored)
 	})
 }
 
 // cacheVersion8Start lets IsVersion8Snapshot succeed while the shard of MetadataTable is unavailable.
-func (x *Index) cacheVersion8Start(stored metadataCopy, historyStart client.Timestamp) {
+func (x *Index) cacheVersion8Start(stored metadataCopy, historyStart client.Timestamp, timeline client.Timeline) {
 	if stored.Version8Start != 0 {
-		x.version8Start.Store(&version8Start{stored.Version8Start, historyStart})
+		x.version8Start.Store(&version8Start{stored.Version8Start, historyStart, timeline})
 	}
 }
 
@@ -86,6 +86,6 @@ func openWithFallback(ctx context.Context, cluster *client.Client) (*Index, erro
 	}
 	x = newIndex(cluster, cache)
 	x.ranking.SetKnownState(ranking.State{Phase: stored.RankingPhase, Since: stored.RankingSince}, timeline)
-	x.cacheVersion8Start(stored, historyStart)
+	x.cacheVersion8Start(stored, historyStart, timeline)
 	return x, nil
 }

@@ -59,21 +59,27 @@ func TestFeedOfRankingViewNeedsNoShardOfMetadata(t *testing.T) {
 	})
 }
 
+// startVersion7Cluster returns a cluster that can be finalized once isUpgraded is set.
+func startVersion7Cluster(t *testing.T) (_ *clustertest.Cluster, isUpgraded *atomic.Bool) {
+	isUpgraded = new(atomic.Bool)
+	limitVersion := grpc.WithChainUnaryInterceptor(func(
+		ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+	) error {
+		err := invoke(ctx, method, request, response, connection, options...)
+		if identity, _ := response.(*pb.IdentifyResponse); identity.GetUsage().GetBuild() != nil && !isUpgraded.Load() {
+			identity.Usage.Build.MaxClusterVersion = migration.FirstClusterVersion
+		}
+		return err
+	})
+	cluster := clustertest.Start(t, clustertest.Options{
+		Network: new(memnet.Network), CoordinatorCount: 3, GetDialOptions: func(string) []grpc.DialOption { return []grpc.DialOption{limitVersion} },
+	})
+	return cluster, isUpgraded
+}
+
 func TestPageFieldsOfVersion8StartDuringRankingFill(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		var isUpgraded atomic.Bool
-		limitVersion := grpc.WithChainUnaryInterceptor(func(
-			ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
-		) error {
-			err := invoke(ctx, method, request, response, connection, options...)
-			if identity, _ := response.(*pb.IdentifyResponse); identity.GetUsage().GetBuild() != nil && !isUpgraded.Load() {
-				identity.Usage.Build.MaxClusterVersion = migration.FirstClusterVersion
-			}
-			return err
-		})
-		cluster := clustertest.Start(t, clustertest.Options{
-			Network: new(memnet.Network), CoordinatorCount: 3, GetDialOptions: func(string) []grpc.DialOption { return []grpc.DialOption{limitVersion} },
-		})
+		cluster, isUpgraded := startVersion7Cluster(t)
 		// With a page and no worker, the fill does not end.
 		clusterClient, _ := openTestIndex(t, cluster)
 		_, err := clusterClient.Update(t.Context(), func(transaction client.ReadWriter) error {
@@ -94,5 +100,32 @@ func TestPageFieldsOfVersion8StartDuringRankingFill(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, linkindex.RankingFilling, state.Phase)
 		requireVersion8Snapshot(t, gateway)
+	})
+}
+
+func TestRunningGatewayReturnsToVersion7AfterRollback(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		cluster, isUpgraded := startVersion7Cluster(t)
+		gateway := startService(t.Context(), t, cluster.NewClient())
+		time.Sleep(time.Second)
+		rollBack := copyCluster(cluster)
+		isUpgraded.Store(true)
+		time.Sleep(20 * time.Second)
+		_, err := admin.New(gateway.cluster).FinalizeUpgrade(t.Context())
+		require.NoError(t, err)
+		time.Sleep(10 * time.Second)
+		requireVersion8Snapshot(t, gateway)
+
+		rollBack()
+		_, err = gateway.cluster.NewSnapshot(t.Context())
+		require.NoError(t, err)
+		// The gateway repeats its schema upgrade in this time.
+		time.Sleep(20 * time.Second)
+		snapshot, err := gateway.cluster.NewSnapshot(t.Context())
+		require.NoError(t, err)
+		isVersion8, err := gateway.index.IsVersion8Snapshot(t.Context(), snapshot)
+		require.NoError(t, err)
+		require.False(t, isVersion8)
+		require.EqualValues(t, migration.FirstClusterVersion, gateway.cluster.GetClusterVersion())
 	})
 }

@@ -114,6 +114,7 @@ func tryCoordinators[Request, Response any](ctx context.Context, r *Router,
 		return response, true, context.Cause(r.ctx)
 	}
 	isFinal, err = r.coordinators.tryEach(func(connection *grpc.ClientConn) (err error) {
+		timeline := r.GetTimeline()
 		err = r.attemptWhileLive(ctx, connection, func(ctx context.Context) (err error) {
 			response, err = method(pb.NewCoordinatorClient(connection), rpc.WithHeaderID(ctx, ClusterHeader, r.history.clusterID.Load()), request)
 			return err
@@ -123,7 +124,7 @@ func tryCoordinators[Request, Response any](ctx context.Context, r *Router,
 			r.links.CheckConnection(connection)
 			r.markSilent(connection)
 		}
-		if historyError := r.learnHistory(findHistory(response, err)); historyError != nil {
+		if historyError := r.learnHistory(timeline, findHistory(response, err)); historyError != nil {
 			response, err = *new(Response), historyError
 		}
 		return err

@@ -21,14 +21,14 @@ type knownHistory struct {
 	// clusterID is zero until the first response, and never changes after that.
 	clusterID      atomic.Uint64
 	startTimestamp atomic.Uint64
-	clusterVersion atomic.Uint64
 }
 
 // learnHistory must be called before anything else of a coordinator's response is used.
 // The history of another cluster ends the router: its routes, timestamps and calls in
 // progress all belong to the first. But while some coordinator still serves the first, only
-// the response is refused. history may be nil.
-func (r *Router) learnHistory(history *pb.History) error {
+// the response is refused. history may be nil. timeline is that of the router before the request,
+// so a delayed response from a lost timeline does not raise the cluster version of the next.
+func (r *Router) learnHistory(timeline *Timeline, history *pb.History) error {
 	clusterID := history.GetClusterId()
 	if clusterID == 0 {
 		return nil
@@ -44,7 +44,7 @@ func (r *Router) learnHistory(history *pb.History) error {
 		return context.Cause(r.ctx)
 	}
 	raiseTimestamp(&r.history.startTimestamp, history.StartTimestamp)
-	raiseTimestamp(&r.history.clusterVersion, uint64(history.ClusterVersion))
+	timeline.clusterVersion.Raise(uint64(history.ClusterVersion))
 	return nil
 }
 
@@ -57,8 +57,8 @@ func (r *Router) GetClusterID() uint64 { return r.history.clusterID.Load() }
 // GetHistoryStart returns the greatest pb.History.StartTimestamp in any response so far.
 func (r *Router) GetHistoryStart() uint64 { return r.history.startTimestamp.Load() }
 
-// GetClusterVersion returns the greatest pb.History.ClusterVersion in any response so far.
-func (r *Router) GetClusterVersion() uint32 { return uint32(r.history.clusterVersion.Load()) }
+// GetClusterVersion returns the greatest pb.History.ClusterVersion of the current timeline. A rollback can lower it.
+func (r *Router) GetClusterVersion() uint32 { return uint32(r.GetTimeline().clusterVersion.Load()) }
 
 // RecordHistoryStart tells the router of a history start that another process of its cluster knows.
 func (r *Router) RecordHistoryStart(timestamp uint64) {
@@ -69,7 +69,7 @@ func (r *Router) RecordHistoryStart(timestamp uint64) {
 // refuses timestamps that precede the known history, as all of a replaced coordinator group do.
 // known is the timeline that request named.
 func (r *Router) checkTimestamps(known *Timeline, request *pb.TimestampRequest, response *pb.TimestampResponse) error {
-	if err := r.learnHistory(response.History); err != nil {
+	if err := r.learnHistory(known, response.History); err != nil {
 		return err
 	}
 	if start := r.GetHistoryStart(); response.First < start {

@@ -45,8 +45,8 @@ type Timeline struct {
 	// SnapshotCheckpoint is the greatest that this router has committed.
 	SnapshotCheckpoint Maximum[uint64]
 
-	// historyStart is the greatest that a response with this timeline has had.
-	historyStart Maximum[uint64]
+	// historyStart and clusterVersion are the greatest that a response with this timeline has had.
+	historyStart, clusterVersion Maximum[uint64]
 	// lineage has the ancestors, whose checkpoints are final, and then this timeline.
 	lineage []*pb.Timeline
 }
@@ -130,6 +130,7 @@ func (r *Router) learnTimeline(known *Timeline, response *pb.TimestampResponse) 
 		responseID = decodeTimelineID(last.Id)
 		next := &Timeline{ID: responseID, StartTimestamp: last.StartTimestamp, lineage: lineage}
 		next.LastTimestamp.Raise(response.First)
+		next.clusterVersion.Raise(uint64(response.History.GetClusterVersion()))
 		next.StableTimestamp.Raise(next.InheritTimestamp(known, known.StableTimestamp.Load()))
 		next.PreferredTimestamp.Raise(next.InheritTimestamp(known, known.PreferredTimestamp.Load()))
 		r.timeline.current.CompareAndSwap(known, next)
@@ -139,5 +140,6 @@ func (r *Router) learnTimeline(known *Timeline, response *pb.TimestampResponse) 
 		return nil, status.Errorf(codes.Unavailable, "timestamp %d is of timeline %s, but a concurrent response had timeline %s", response.First, responseID, current.ID)
 	}
 	current.historyStart.Raise(response.History.GetStartTimestamp())
+	current.clusterVersion.Raise(uint64(response.History.GetClusterVersion()))
 	return current, nil
 }

@@ -44,3 +44,22 @@ func TestSenderTimestampCountsOnlyInItsOwnTimeline(t *testing.T) {
 	require.EqualValues(t, 20, store.GetLastTimestamp())
 	require.Zero(t, startingStore.GetLastTimestamp())
 }
+
+func TestClusterVersionFollowsTimeline(t *testing.T) {
+	router := &Router{}
+	router.timeline.current.Store(&Timeline{})
+	receive := func(known *Timeline, clusterVersion uint32, lineage ...*pb.Timeline) error {
+		history := &pb.History{ClusterId: 1, ClusterVersion: clusterVersion}
+		return router.checkTimestamps(known, &pb.TimestampRequest{Count: 1}, &pb.TimestampResponse{First: 1, History: history, Timelines: lineage})
+	}
+	require.NoError(t, receive(router.GetTimeline(), 8, &pb.Timeline{Id: []byte{1}}))
+	lost := router.GetTimeline()
+	require.NoError(t, receive(lost, 7))
+	require.EqualValues(t, 8, router.GetClusterVersion())
+
+	require.NoError(t, receive(lost, 7, &pb.Timeline{Id: []byte{2}}))
+	require.Error(t, receive(lost, 8))
+	require.EqualValues(t, 7, router.GetClusterVersion())
+	require.NoError(t, receive(router.GetTimeline(), 8))
+	require.EqualValues(t, 8, router.GetClusterVersion())
+}

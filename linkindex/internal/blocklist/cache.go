@@ -35,28 +35,35 @@ type blockList struct {
 	enforced Set
 	// version is the timestamp of BlockListVersionKey at snapshot.
 	version, snapshot client.Timestamp
-	// historyStart is what the client knew of the history before the read.
+	// historyStart and timeline are those of the client before the read.
 	historyStart client.Timestamp
+	timeline     client.Timeline
+}
+
+// isInCurrentTimeline reports whether the client has learned of no restore or rollback since list was read.
+func (c *Cache) isInCurrentTimeline(list *blockList) bool {
+	return list.historyStart == c.cluster.GetHistoryStart() && list.timeline == c.cluster.GetTimeline()
 }
 
 // getBlockList returns the list at snapshot, which is that of reader. If the cached list has
 // the same version, it reads only that.
 func (c *Cache) getBlockList(ctx context.Context, reader client.Reader, snapshot client.Timestamp) (*blockList, error) {
-	historyStart := c.cluster.GetHistoryStart()
+	historyStart, timeline := c.cluster.GetHistoryStart(), c.cluster.GetTimeline()
 	version, err := reader.Get(ctx, BlockListVersionKey)
 	c.isUnavailable.Store(errors.Is(err, client.ErrUnavailable))
 	if err != nil {
 		return nil, err
 	}
-	list, cached := &blockList{version: version.Timestamp, snapshot: snapshot, historyStart: historyStart}, c.list.Load()
-	if cached != nil && cached.version == version.Timestamp && cached.historyStart == c.cluster.GetHistoryStart() {
+	list, cached := &blockList{version: version.Timestamp, snapshot: snapshot, historyStart: historyStart, timeline: timeline}, c.list.Load()
+	if cached != nil && cached.version == version.Timestamp && c.isInCurrentTimeline(cached) {
 		list.blocks, list.enforced = cached.blocks, cached.enforced
 	} else if list.blocks, err = ListBlocks(ctx, reader); err != nil {
 		return nil, err
 	} else {
 		list.enforced = NewSet(list.blocks, BlockApplying, BlockActive)
 	}
-	if cached == nil || cached.snapshot <= snapshot {
+	// The timestamps of a lost timeline can be above those of the current one.
+	if cached == nil || cached.snapshot <= snapshot || (snapshot != 0 && !c.isInCurrentTimeline(cached)) {
 		c.list.CompareAndSwap(cached, list)
 	}
 	return list, nil

@@ -64,8 +64,8 @@ func (c *Cache) lockCachedBlockList(ctx context.Context, transaction client.Read
 		if err != nil {
 			continue
 		}
-		// A new history may have another list, and may have lost a fence.
-		if list.snapshot < bound || list.historyStart != c.cluster.GetHistoryStart() {
+		// A new history or timeline may have another list, and may have lost a fence.
+		if list.snapshot < bound || !c.isInCurrentTimeline(list) {
 			return nil
 		}
 		transaction.LockForRead(client.Key{Table: schema.PageTable, Row: row, Column: BuildListVersionKey(list.version, FenceColumn).Row})
