@@ -99,7 +99,10 @@ func exportFiles(ctx context.Context, connection *connection, outputDirectory st
 	startTime := time.Now()
 	err = stageExport(ctx, run, resumes)
 	isStaged := err == nil
+	stopPinRenewal := func() {}
 	if isStaged {
+		stopPinRenewal = run.startPinRenewal(ctx)
+		defer stopPinRenewal()
 		err = publishExport(ctx, connection.stderr, directory, &run.checkpoint)
 	}
 	if errors.Is(context.Cause(ctx), location.ErrLocked) {
@@ -108,7 +111,6 @@ func exportFiles(ctx context.Context, connection *connection, outputDirectory st
 		connection.stderr.printLine("to continue this export, run the command again with --resume")
 		return nil, err
 	}
-	// After a success there is no timeout, since --resume would publish a remaining checkpoint again.
 	cleanupContext := ctx
 	if err != nil || ctx.Err() != nil {
 		var cancel context.CancelFunc
@@ -118,6 +120,11 @@ func exportFiles(ctx context.Context, connection *connection, outputDirectory st
 	_ = directory.DiscardStaged(cleanupContext, options.Format.ListFiles()) // The next export discards what remains.
 	if err != nil {
 		return nil, err
+	}
+	stopPinRenewal()
+	// The gateway keeps the snapshot for as long again as the export has taken until this request.
+	if err := run.renewPin(ctx); err != nil && ctx.Err() == nil {
+		connection.stderr.printLine("the export is complete, but a change feed may be unable to start at its snapshot: %v", err)
 	}
 	plan := run.checkpoint.Plan
 	result := &exportResult{OutputDirectory: outputDirectory, RowCounts: map[string]int64{}, Snapshot: plan.Snapshot, RankingStatus: plan.RankingStatus}
@@ -151,7 +158,7 @@ func stageExport(ctx context.Context, run *exportRun, resumes bool) (err error) 
 	}
 }
 
-// publishExport moves the staged files into directory. It removes the earlier
+// publishExport moves the staged files into directory, and deletes the checkpoint. It removes the earlier
 // export first, so a crash leaves files missing but never a mix of two snapshots.
 func publishExport(ctx context.Context, stderr *console, directory location.Directory, checkpoint *exportCheckpoint) error {
 	if err := recordExport(ctx, stderr, directory, checkpoint); err != nil {
@@ -175,5 +182,6 @@ func publishExport(ctx context.Context, stderr *console, directory location.Dire
 			return err
 		}
 	}
-	return nil
+	// A signal must not leave the checkpoint, with which --resume would publish this snapshot again.
+	return directory.RemoveFile(context.WithoutCancel(ctx), exportCheckpointName)
 }

@@ -10,4 +10,4 @@
 
 **Test:** `TestS3ExportDiscardsItsCheckpointAtHighLatency`.
 
-**Cost:** if the server stops after the last file is published, the command exits only after the attempts of those requests. It still exits with 0, and the next `--resume` publishes that snapshot once more, as after a kill at that point.
+**Cost:** if the server stops after the last file is published, the command exits only after the attempts of those requests. It then [exits with 1](bug-backup-signal-in-export-cleanup-repeats-snapshot.md).
