@@ -106,3 +106,26 @@ func TestS3NextOwnerWaitsForDeletionOfExtendedLease(t *testing.T) {
 	(<-deliverDeletion)()
 	requireContent(t, directory, "file", content)
 }
+
+// Failure: the first version of the lock states 8 s, which ends before its first renewal at this latency.
+func TestS3FirstVersionOfLockCoversLatency(t *testing.T) {
+	server := s3test.Start(t)
+	directory := openTestPrefix(t, "latency")
+	var firstContent atomic.Pointer[string]
+	server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if request.Method == http.MethodGet && firstContent.Load() == nil {
+			time.Sleep(3 * time.Second)
+		} else if request.Method == http.MethodPut && strings.HasSuffix(request.URL.Path, lockObjectName) {
+			content, _ := io.ReadAll(request.Body)
+			request.Body = io.NopCloser(strings.NewReader(string(content)))
+			firstContent.CompareAndSwap(nil, new(string(content)))
+		}
+		forward.ServeHTTP(response, request)
+	})
+	_, unlock, err := directory.Lock(t.Context())
+	require.NoError(t, err)
+	defer unlock()
+	duration, err := time.ParseDuration(strings.Fields(*firstContent.Load())[2])
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, duration, 16*time.Second)
+}

@@ -38,7 +38,7 @@ type lease struct {
 	ownerID string
 	// entityTag is that of the last known version of the object, or nil if there is none.
 	entityTag *string
-	// lastRoundTrip is the time that the last successful write of the object took, or else its first read.
+	// lastRoundTrip is the time that the last successful write of the object took, or else a read in acquire.
 	lastRoundTrip time.Duration
 	lastRenewal   atomic.Pointer[leaseRenewal]
 	isLost        atomic.Bool
@@ -123,9 +123,11 @@ func (l *lease) renew(ctx context.Context) error {
 }
 
 func (l *lease) acquire(ctx context.Context) error {
-	startTime := time.Now()
-	first, err := l.readObject(ctx)
-	l.lastRoundTrip = time.Since(startTime)
+	first, err := l.measureRead(ctx)
+	if err == nil && l.lastRoundTrip > renewalInterval {
+		// The first request also loads the credentials and connects.
+		first, err = l.measureRead(ctx)
+	}
 	for deadline := time.Now().Add(first.duration); err == nil && l.entityTag != nil && time.Now().Before(deadline); {
 		if err = rpc.Sleep(ctx, renewalInterval/2); err == nil {
 			_, err = l.readObject(ctx)
@@ -137,11 +139,21 @@ func (l *lease) acquire(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l.lastRenewal.Store(&leaseRenewal{time.Now(), minLeaseDuration})
-	if _, err := l.writeObject(ctx, minLeaseDuration); err != nil {
+	// Several round trips precede the first renewal.
+	duration := l.extendDuration(l.lastRoundTrip)
+	l.lastRenewal.Store(&leaseRenewal{time.Now(), duration})
+	if _, err := l.writeObject(ctx, duration); err != nil {
 		return err
 	}
 	return WriteBytes(ctx, l.parent, ownerObjectName, []byte(l.ownerID))
+}
+
+// measureRead is readObject, and sets l.lastRoundTrip.
+func (l *lease) measureRead(ctx context.Context) (lockObject, error) {
+	startTime := time.Now()
+	object, err := l.readObject(ctx)
+	l.lastRoundTrip = time.Since(startTime)
+	return object, err
 }
 
 // readObject updates l.entityTag.
