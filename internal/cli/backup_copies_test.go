@@ -173,6 +173,7 @@ func TestRevertKeepsUnindexedPagesThatEarlierBackupLacks(t *testing.T) {
 	for _, flag := range []string{"--dry-run", "--dry-run=false"} {
 		result := gateway.runCommand(t, "revert", "--from-backup", directory, flag).requireExitCode(t, exitFailure)
 		require.Contains(t, result.stderr, "--accept-unverified")
+		require.NotContains(t, result.stderr, "run the same command")
 	}
 	gateway.requireRevert(t, [4]int64{0, int64(len(sampleLines))}, "--from-backup", directory, "--accept-unverified")
 }

@@ -117,7 +117,12 @@ func (r *revertRun) revertPages(ctx context.Context) error {
 	}
 	stopProgress()
 	if err != nil {
-		if !first.Snapshot.IsZero() && !r.options.IsDryRun {
+		switch {
+		case first.Snapshot.IsZero() || r.options.IsDryRun:
+		case hasErrorCode(err, api.CodeInvalidRequest) || errors.Is(err, backup.ErrInconsistent):
+			r.connection.stderr.printLine("the revert is incomplete (%s), and is refused with these flags; "+
+				"to abandon it, delete its feed cutwater-revert.*, which retains its snapshots for a day", r.formatProgress())
+		default:
 			r.connection.stderr.printLine("the revert is incomplete (%s); %s to continue it", r.formatProgress(), continuation)
 		}
 		return err
