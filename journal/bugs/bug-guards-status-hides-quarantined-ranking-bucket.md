@@ -9,3 +9,5 @@
 **Fix.** The status lists that observer while it has blocked rows. Each observer's status has the error of one such row. An unknown lag is printed as `lag unknown`.
 
 **Test.** `TestStatusNamesQuarantinedRankingBucket`.
+
+**Reproduction:** the script was adapted to cause the quarantine by writing the byte `0xff` to the cell `xd`/`example.org`/`v` instead of undoing a commit, with its checks unchanged.

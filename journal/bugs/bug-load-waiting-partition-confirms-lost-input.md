@@ -11,3 +11,5 @@
 **Test:** `TestInitialLoadFailsInAReplacedCluster`, `TestInitialLoadFailsIfARollbackHasLostItsPages` and `TestPausedInitialLoadFailsIfAnotherRunHasCompletedWithOtherInput`.
 
 **Cost:** one row for each partition stays in the metadata table.
+
+**Reproduction:** the script hung on the output of partition 1 once partition 2 correctly failed, so it was adapted to require that failure to report the loss, rerun the partition and expect all 800 pages, and to pause partition 2 by SIGSTOP instead of relying on a 10 s sleep.
