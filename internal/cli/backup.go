@@ -20,6 +20,7 @@ import (
 	"github.com/cutwater/cutwater/internal/backup"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/location"
+	"github.com/cutwater/cutwater/internal/migration"
 )
 
 const (
@@ -246,6 +247,15 @@ func (r *backupRun) planSecondPass(ctx context.Context, checkpoint *backup.Check
 		}
 		if checkpoint.ID, checkpoint.Plan = cryptorand.Text(), *plan; !r.share.Partition.IsWhole() {
 			checkpoint.ID = fmt.Sprintf("%s-%s", plan.IndexID, plan.Snapshot.Timestamp())
+		}
+	}
+	// A gateway of v0.4.0 still starts after "upgrade finalize", and does not mark the schema version.
+	if checkpoint.Plan.ClusterVersion == 0 {
+		status, err := callGateway(ctx, r.connection, r.connection.gateway.GetUpgradeStatus)
+		if err != nil {
+			return fmt.Errorf("read the cluster version: %w", err)
+		} else if status.ClusterVersion >= migration.ClusterVersion8 {
+			checkpoint.Plan.SchemaVersion = api.FormatBackupSchemaVersion(status.ClusterVersion)
 		}
 	}
 	r.isPlanned = true

@@ -1,6 +1,11 @@
 package cli
 
 import (
+	"bytes"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,4 +40,37 @@ func TestRestoreRefusesFormat4BackupOfLaterClusterVersion(t *testing.T) {
 	finalizeUpgrade()
 	target.requireSuccess(t, "restore", "--input-dir", directory)
 	target.getPage(t, "https://precise.example/")
+}
+
+// replaceInResponses returns a proxy of g that edits the responses for pathPrefix.
+func (g testGateway) replaceInResponses(t *testing.T, pathPrefix, oldText, newText string) testGateway {
+	return g.interceptRequests(t, pathPrefix, func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		recorder := httptest.NewRecorder()
+		request.Header.Del("Accept-Encoding")
+		forward.ServeHTTP(recorder, request)
+		maps.Copy(response.Header(), recorder.Header())
+		response.Header().Del("Content-Length")
+		response.WriteHeader(recorder.Code)
+		_, _ = response.Write(bytes.ReplaceAll(recorder.Body.Bytes(), []byte(oldText), []byte(newText)))
+	})
+}
+
+func TestBackupThroughEarlierGatewayHasMarkOfClusterVersion(t *testing.T) {
+	t.Parallel()
+	source, root := startIndex(t), t.TempDir()
+	source.indexLines(t, preciseLine)
+	base, increment, merged := filepath.Join(root, "base"), filepath.Join(root, "increment"), filepath.Join(root, "merged")
+	earlierGateway := source.omitBackupClusterVersion(t).replaceInResponses(t, "/v1/backup/plan", "-cluster8", "")
+	earlierGateway.writeBackupTo(t, base, "--retain-changes", "1h")
+	// This increment is unmarked, like one that the command of v0.4.0 writes through that gateway.
+	earlierGateway.replaceInResponses(t, "/v1/upgrade/status", `"cluster_version":8`, `"cluster_version":7`).writeBackupTo(t, increment, "--base", base)
+	manifest, err := backup.ReadManifest(t.Context(), location.Local(increment))
+	require.NoError(t, err)
+	require.Equal(t, linkindex.SchemaVersion, manifest.SchemaVersion)
+	mergeBackup(t, increment, merged)
+
+	target, _ := startVersion7Gateway(t)
+	for _, input := range []string{base, increment, merged} {
+		require.Contains(t, target.runCommand(t, "restore", "--input-dir", input).requireExitCode(t, exitFailure).stderr, "cutwater upgrade finalize", input)
+	}
 }

@@ -7,6 +7,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/backup"
+	"github.com/cutwater/cutwater/internal/location"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 func TestRollingUpgradeMarksBackupOfPreviousRelease(t *testing.T) {
@@ -39,5 +43,35 @@ func TestRollingUpgradeMarksBackupOfPreviousRelease(t *testing.T) {
 	output, err = runOldCommand(target, "restore", "--input-dir", directory)
 	require.NoError(t, err, output)
 	target.runClient(t, nil, "wait")
-	target.runClient(t, nil, "page", pageURL)
+	require.Contains(t, target.runClient(t, nil, "page", pageURL), `"fetched_at":"2020-01-01T00:00:00`)
+}
+
+func TestRollingUpgradeMarksBackupThroughGatewayOfPreviousRelease(t *testing.T) {
+	if !*upgradeFlag {
+		t.Skip("run by make check-upgrade")
+	}
+	oldBinary, source := buildPreviousRelease(t), newDeployment(t, 3)
+	oldGateway := source.newProcesses("gateway", 1, "--shutdown-delay=0")[0]
+	startProcesses(source.listProcesses()...)
+	waitUntilReady(source.listProcesses()...)
+	oldGateway.binaryPath, oldGateway.name = oldBinary, "old-gateway"
+	startProcesses(oldGateway)
+	waitUntilReady(oldGateway)
+	readSchemaVersion := func(usesOldCommand bool) string {
+		directory := t.TempDir()
+		command := newCommand(t.Context(), "backup", "--output-dir", directory, "--endpoint", "http://"+oldGateway.address)
+		if usesOldCommand {
+			command.Path = oldBinary
+		}
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		manifest, err := backup.ReadManifest(t.Context(), location.Local(directory))
+		require.NoError(t, err)
+		return manifest.SchemaVersion
+	}
+	require.Contains(t, readSchemaVersion(false), "cluster8")
+	t.Run("old command", func(t *testing.T) {
+		schemaVersion := readSchemaVersion(true)
+		knownbug.ExpectFailure(t, "old-command-and-gateway-write-unmarked-backup", func(t require.TestingT) { require.Contains(t, schemaVersion, "cluster8") })
+	})
 }
