@@ -8,7 +8,7 @@
 
 **Fix:** the cluster version belongs to the router's timeline. A response raises only the version of the timeline that was current before its request, so a delayed one has no effect on the next. The cached timestamp is valid only in its timeline.
 
-The cached block list had the same fault: if the clock of the new timeline was behind, no later read replaced it, and a worker used it during an outage of the list's shard. It is now valid only in its timeline too. The caches of the ranking views already were.
+The cached block list had the same fault: if the clock of the new timeline was behind, no later read replaced it, and a worker could use it during an outage of the list's shard. It is now valid only in its timeline too. The caches of the ranking views already were.
 
 **Tests:** `TestRunningGatewayReturnsToVersion7AfterRollback`, `TestClusterVersionFollowsTimeline` and `TestCachedBlockListFollowsRollbackWithEarlierClock`.
 

@@ -12,4 +12,4 @@
 
 **Cost:** v0.4.0 recorded no IDs, so a cluster that restored its backup needs `--accept-other-index` to revert to it.
 
-**A later report:** a model testing backups saw that refusal for an index's own backups, after `up --accept-data-loss` on an unfinalized copy. Of eight runs on processes, it repeated in one: v0.4.0 had filled the index by `--initial-load`, and no current gateway had run before the copy. It did not if one had, or if v0.4.0 had created, restored or recovered the index. Such a copy has no record of its ID, and the new history replaces that ID before a gateway can record it. The verdict is that this is the same cost: the refusal changes nothing, and names `--accept-other-index`.
+**A later report:** a model testing backups saw that refusal for an index's own backups, after `up --accept-data-loss` on an unfinalized copy. Of eight runs on processes, it repeated in one: v0.4.0 had filled the index by `--initial-load`, and no current gateway had run before the copy. It did not if one had, or if v0.4.0 had created or restored the index. Such a copy has no record of its ID, and the new history replaces that ID before a gateway can record it. The verdict is that this is the same cost: the refusal changes nothing, and names `--accept-other-index`.
