@@ -23,3 +23,7 @@ The restart must not undo a takedown. So each leader keeps a *view floor* in mem
 - A query that meets a lock from before the floor now needs the coordinators.
 
 **Not changed:** the first shard of a View is confirmed only by its quorum, as [an earlier fix](bug-takedown-skips-unavailable-shard.md) chose. By the code, a leader that resumes from VM snapshots together with a follower starts Views at its old stable timestamp until it reaches the registry. That was not tested.
+
+**Still open,** as `query-after-leader-change-needs-coordinators`: a new leader's floor is its first timestamp. If the coordinators fail before another shard has confirmed that, a query of both waits. `TestViewNeedsNoCoordinatorAfterChangeOfLeader` is marked as expected to fail. A fix must replicate the floor in the shard's log, which changes its format and was not built.
+
+On real processes, with 12 outages in each run, 19 of 20 runs passed after the fix, and so did 25 runs with 3 outages. One got 504 on a loaded machine. Its cause is unknown, since it did not repeat with a build that logs the waits. A change of leader is only a guess.

@@ -10,6 +10,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -145,4 +146,18 @@ func TestDeposedLeaderRestartsNoView(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Failure: a new leader does not know when the last takedown was, so its view floor is its first timestamp.
+func TestViewNeedsNoCoordinatorAfterChangeOfLeader(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startViewFixture(t)
+		withholdRightShardTimestamps(f)
+		f.TransferLeader(fixture.LeftRow, f.StoreNodes[2])
+		f.GetCell(fixture.LeftRow)
+		fixture.StopNodes(f.CoordinatorNodes)
+		_, values, err := viewBothShards(f, 0, 2*time.Second)
+		require.Contains(t, values, "left")
+		knownbug.ExpectFailure(t, "query-after-leader-change-needs-coordinators", func(t require.TestingT) { require.NoError(t, err) })
+	})
 }
