@@ -15,7 +15,7 @@ import (
 type recordWriter struct {
 	transaction client.ReadWriter
 	cellsByRow  map[string]pageCells
-	// lowered has the pages whose time in schema.NotModifiedColumn a restored record has lowered.
+	// lowered has the pages whose time in schema.NotModifiedColumn the transaction has lowered.
 	lowered []loweredSeenTime
 }
 
@@ -60,6 +60,7 @@ func (w *recordWriter) writeIfGreater(version Version) (bool, error) {
 	case storedCell.Exists && record.CompareRecord(stored) <= 0:
 		if seenTime := stored.EncodeSeenTime(); !schema.HasEqualFetchTime(latest.Value, seenTime) {
 			w.transaction.Set(latest.Key, seenTime)
+			w.trackLoweredTime(version.row, stored.SeenAt)
 		}
 		return false, nil
 	case record.HasRevocation():
@@ -73,8 +74,13 @@ func (w *recordWriter) writeIfGreater(version Version) (bool, error) {
 // restoreRecord replaces the record of row, whatever its rank.
 func (w *recordWriter) restoreRecord(row string, record schema.NotModifiedRecord) {
 	schema.SetRestoredRecord(w.transaction, row, record)
-	if seenAt, err := schema.DecodeFetchTime(w.cellsByRow[row].notModified.Value); err == nil && seenAt > record.SeenAt {
-		w.lowered = append(w.lowered, loweredSeenTime{row, seenAt, record.SeenAt})
+	w.trackLoweredTime(row, record.SeenAt)
+}
+
+// trackLoweredTime adds row to w.lowered if newTime precedes the time that was read from schema.NotModifiedColumn.
+func (w *recordWriter) trackLoweredTime(row string, newTime int64) {
+	if oldTime, err := schema.DecodeFetchTime(w.cellsByRow[row].notModified.Value); err == nil && oldTime > newTime {
+		w.lowered = append(w.lowered, loweredSeenTime{row, oldTime, newTime})
 	}
 }
 

@@ -127,3 +127,22 @@ func TestInitialLoadReplacesRevokedRecord(t *testing.T) {
 		f.requireVersion7SeenTime(f.takeSnapshot(), page)
 	}
 }
+
+// The feed of v0.4.0 may have reported the revoked time between the two writes of the replay.
+func TestRemovalOfReplayedRecordRewritesIndexedVersion(t *testing.T) {
+	f := newFixture(t)
+	badRecord, _ := f.revertRecord()
+	expected := f.readOnlyPage()
+	f.writeCells(func(transaction client.ReadWriter) {
+		transaction.Set(buildPageKey(pageURL, schema.NotModifiedColumn), schema.EncodePage(badRecord))
+	})
+	checkpoint := f.takeSnapshot()
+	require.NoError(t, f.submitChanges(badRecord)[0].Err)
+
+	indexed, err := f.takeSnapshot().Get(t.Context(), buildPageKey(pageURL, schema.IndexedColumn))
+	require.NoError(t, err)
+	require.Greater(t, indexed.Timestamp, checkpoint.Timestamp())
+	require.Equal(t, []*crawl.Change{expected}, f.listPageEvents(checkpoint))
+	f.requireVersion7SeenTime(f.takeSnapshot(), expected)
+	require.Empty(t, f.verifyIndex().Differences)
+}
