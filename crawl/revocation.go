@@ -27,8 +27,8 @@ type Revocation struct {
 // IsZero reports whether r revokes nothing.
 func (r Revocation) IsZero() bool { return r.FetchedAt.IsZero() }
 
-// IsFutureDated reports whether FetchedAt was after the start of a revert that wrote r, so that correct
-// fetches since that revert may have lost to r. It is false for a revert below cluster version 8.
+// IsFutureDated reports whether a revert that wrote r, or a revocation that r has replaced, revoked a time after
+// its own start, so that correct fetches may have lost. It is false for a revert below cluster version 8.
 func (r Revocation) IsFutureDated() bool { return r.Generation >= futureDatedGeneration }
 
 // MarkIfFutureDated sets IsFutureDated if r.FetchedAt is after revertStart. It never lowers the rank.

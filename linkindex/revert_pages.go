@@ -77,6 +77,10 @@ func (c *revertCandidate) buildReplacement(startTime time.Time, isVersion8 bool)
 		if isSameFetch(earlier, revoked) {
 			return nil, nil
 		}
+		if earlier.Revocation.IsFutureDated() {
+			// The new revocation keeps the mark, since it also covers the fetches that lost to the earlier one.
+			startTime = time.Time{}
+		}
 		if earlier.Revoke(revoked); isVersion8 {
 			earlier.Revocation.MarkIfFutureDated(startTime)
 		}

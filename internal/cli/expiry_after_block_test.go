@@ -80,3 +80,13 @@ func TestExpiryKeepsPageThatWasRevertedBeforeFinalize(t *testing.T) {
 		require.NotContains(t, gateway.listExpiredURLs(t, 4), revertedURL)
 	}
 }
+
+func TestExpiryKeepsRevertedPageAfterSecondRevert(t *testing.T) {
+	t.Parallel()
+	gateway := startIndexWithHiddenFetch(t)
+	target := gateway.getSnapshot(t)
+	// This fetch time is after the first revocation, and before the second revert.
+	gateway.indexLines(t, formatTimedLine(revertedURL, time.Now().Add(-900*time.Millisecond), badFields))
+	gateway.requireRevert(t, [4]int64{1}, "--to", target)
+	require.Empty(t, gateway.listExpiredURLs(t, 4))
+}
