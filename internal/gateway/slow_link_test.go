@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -46,14 +47,47 @@ func formatLargePage(pageIndex int, hasSharedPrefix bool) string {
 	return formatLine(fmt.Sprintf("https://large.example/%d", pageIndex), 1, `"links":[`+strings.Join(links, ",")+"]")
 }
 
+// bufferedConnection is a throttledConnection with a send buffer that is never full.
+type bufferedConnection struct {
+	throttledConnection
+	// lastWriteDone is closed once the last write has left the buffer.
+	lastWriteDone chan struct{}
+	bufferedBytes atomic.Int64
+}
+
+func newBufferedConnection(transport net.Conn) net.Conn {
+	connection := &bufferedConnection{throttledConnection: throttledConnection{transport}, lastWriteDone: make(chan struct{})}
+	close(connection.lastWriteDone)
+	return connection
+}
+
+func (c *bufferedConnection) Write(data []byte) (int, error) {
+	content, previousDone, done := slices.Clone(data), c.lastWriteDone, make(chan struct{})
+	c.lastWriteDone = done
+	c.bufferedBytes.Add(int64(len(content)))
+	go func() {
+		defer close(done)
+		<-previousDone
+		_, _ = c.throttledConnection.Write(content) // Read reports a closed connection.
+		c.bufferedBytes.Add(-int64(len(content)))
+	}()
+	return len(data), nil
+}
+
+func (c *bufferedConnection) CountUnacknowledgedBytes() int { return int(c.bufferedBytes.Load()) }
+
 func startSlowLinkFixture(t *testing.T, storeCount int) *rollbackFixture {
+	return startFixtureWithTransport(t, storeCount, func(transport net.Conn) net.Conn { return throttledConnection{transport} })
+}
+
+func startFixtureWithTransport(t *testing.T, storeCount int, wrapTransport func(net.Conn) net.Conn) *rollbackFixture {
 	network := new(memnet.Network)
 	cluster, host := clustertest.Start(t, clustertest.Options{Network: network, StoreCount: storeCount}), network.NewHost("gateway")
 	// The last packets of the closed connections must leave before the virtual time ends.
 	t.Cleanup(func() { time.Sleep(time.Second) })
 	slowClient := cluster.NewClient(tunnel.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		connection, err := host.Dial(ctx, address)
-		return throttledConnection{connection}, err
+		return wrapTransport(connection), err
 	}))
 	index, err := linkindex.Open(t.Context(), slowClient)
 	require.NoError(t, err)
@@ -123,6 +157,29 @@ func TestRevisedPagesCommitOnSlowLink(t *testing.T) {
 func TestRevisedPagesWithoutQuorumTimeOutOnSlowLink(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startSlowLinkFixture(t, 3)
+		stopWorker := startWorker(t, f.cluster)
+		require.Contains(t, f.ingestRevision(1), `"committed":400,`)
+		stopWorker()
+		time.AfterFunc(35*time.Second, func() {
+			f.cluster.StoreNodes[1].Kill()
+			f.cluster.StoreNodes[2].Kill()
+		})
+		require.Contains(t, f.ingestRevision(2), `"code":"unavailable"`)
+	})
+}
+
+func TestRevisedPagesCommitWhileSendBufferDrains(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixtureWithTransport(t, 1, newBufferedConnection)
+		startWorker(t, f.cluster)
+		require.Contains(t, f.ingestRevision(1), `"committed":400,`)
+		require.Contains(t, f.ingestRevision(2), `"committed":400,`)
+	})
+}
+
+func TestIngestWithoutQuorumTimesOutWithSendBuffer(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixtureWithTransport(t, 3, newBufferedConnection)
 		stopWorker := startWorker(t, f.cluster)
 		require.Contains(t, f.ingestRevision(1), `"committed":400,`)
 		stopWorker()

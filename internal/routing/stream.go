@@ -67,8 +67,8 @@ type storeStream struct {
 	unsentIDs []uint64
 	// countedRequests is the stream's part of Router.unansweredCount.
 	countedRequests int
-	// isLinkBusy is nil until the stream is open.
-	isLinkBusy func() bool
+	// getUploadState is nil until the stream is open.
+	getUploadState func() rpc.UploadState
 }
 
 // exchange is one request to one store, and its result.
@@ -86,6 +86,8 @@ type exchange struct {
 	unsentBytes int
 	// checkCount counts the silence checks at which it was pending, under the same mutex.
 	checkCount int
+	// endOffset is the UploadState.WrittenBytes of the first check after it was sent, or zero, under the same mutex.
+	endOffset int64
 	// These fields are the sender's. route is nil in a request that is not for a shard's leader.
 	route         *route
 	nodeID        uint64
@@ -122,7 +124,7 @@ func (c *storeClient) send(request *pb.Request, e *exchange) {
 	}
 	stream.lastID++
 	id := stream.lastID
-	request.Id, e.unsent, e.unsentBytes = id, request, byteCount
+	request.Id, e.unsent, e.unsentBytes, e.endOffset = id, request, byteCount, 0
 	stream.pending[id], stream.unsentIDs = e, append(stream.unsentIDs, id)
 	isFirst := len(stream.unsentIDs) == 1
 	c.mutex.Unlock()
@@ -158,7 +160,7 @@ func (c *storeClient) runStream(stream *storeStream) error {
 	// On a slow link, one batch may take longer than any fixed timeout.
 	rpc.ObserveReceivedBytes(transport.Context(), func() { stream.hasReceived.Store(true) })
 	c.mutex.Lock()
-	stream.isLinkBusy = func() bool { return rpc.IsConnectionBusy(transport.Context()) }
+	stream.getUploadState = func() rpc.UploadState { return rpc.GetUploadState(transport.Context()) }
 	c.mutex.Unlock()
 	go c.sendRequests(stream, transport)
 	var answered []*exchange

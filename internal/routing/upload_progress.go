@@ -1,6 +1,9 @@
 package routing
 
-import "context"
+import (
+	"cmp"
+	"context"
+)
 
 type uploadObserverKey struct{}
 
@@ -24,12 +27,20 @@ func WithoutUploadObserver(ctx context.Context) context.Context {
 // reportUploadProgress runs at each silence check that follows a sign of life. The caller holds the
 // mutex of the storeClient.
 func (s *storeStream) reportUploadProgress() {
-	if s.isLinkBusy == nil || !s.isLinkBusy() {
+	if s.getUploadState == nil {
 		return
 	}
+	// In this order, upload.WrittenBytes includes the request with sentID.
 	sentID := s.sentID.Load()
+	upload := s.getUploadState()
 	for id, e := range s.pending {
+		isUploading := upload.IsBusy
 		if id <= sentID {
+			// A send buffer that has grown on a fast link holds many seconds of a slow one.
+			e.endOffset = cmp.Or(e.endOffset, upload.WrittenBytes)
+			isUploading = upload.AcknowledgedBytes < e.endOffset
+		}
+		if !isUploading {
 			continue
 		}
 		if onProgress, exists := e.ctx.Value(uploadObserverKey{}).(func()); exists {

@@ -72,7 +72,7 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 		// only from a read that its certificate was refused.
 		err = h.checkServer(connection)
 	}
-	return startFraming(connection, info, err)
+	return startFraming(raw, connection, info, err)
 }
 
 func (h *handshaker) checkServer(connection net.Conn) error {
@@ -106,7 +106,7 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (connection net.Conn, info cr
 		// The client's preface takes a third round trip, for which an authenticated peer gets a new deadline.
 		err = errors.Join(raw.SetDeadline(time.Now().Add(handshakeTimeout)), h.greeting.send(connection))
 	}
-	return startFraming(connection, info, err)
+	return startFraming(raw, connection, info, err)
 }
 
 // finishHandshake returns err, marked and logged if it is a refusal.

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cutwater/cutwater/internal/rpc/framing"
+	"github.com/cutwater/cutwater/internal/socket"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -29,24 +30,28 @@ var lastStreamID atomic.Uint64
 type framedAuthInfo struct {
 	credentials.AuthInfo
 	connection *framing.Connection
+	// raw is the transport of connection, below TLS.
+	raw net.Conn
 }
 
-func startFraming(transport net.Conn, info credentials.AuthInfo, err error) (net.Conn, credentials.AuthInfo, error) {
+func startFraming(raw, transport net.Conn, info credentials.AuthInfo, err error) (net.Conn, credentials.AuthInfo, error) {
 	if err != nil {
 		return nil, nil, err
 	}
 	connection := framing.NewConnection(transport, &sharedBufferPool)
-	return connection, framedAuthInfo{info, connection}, nil
+	return connection, framedAuthInfo{info, connection, raw}, nil
 }
 
 // findConnection returns nil unless the stream's connection has the credentials of NewCredentials.
 func findConnection(streamContext context.Context) *framing.Connection {
-	remote, hasPeer := peer.FromContext(streamContext)
-	if !hasPeer {
-		return nil
+	return findAuthInfo(streamContext).connection
+}
+
+func findAuthInfo(streamContext context.Context) (info framedAuthInfo) {
+	if remote, hasPeer := peer.FromContext(streamContext); hasPeer {
+		info, _ = remote.AuthInfo.(framedAuthInfo)
 	}
-	info, _ := remote.AuthInfo.(framedAuthInfo)
-	return info.connection
+	return info
 }
 
 // ObserveReceivedBytes calls that method of the connection of the stream whose context is streamContext.
@@ -56,10 +61,24 @@ func ObserveReceivedBytes(streamContext context.Context, onReceive func()) {
 	}
 }
 
-// IsConnectionBusy calls IsBusy on the connection of the stream whose context is streamContext.
-func IsConnectionBusy(streamContext context.Context) bool {
-	connection := findConnection(streamContext)
-	return connection != nil && connection.IsBusy()
+// UploadState is the state of the sending direction of a connection.
+type UploadState struct {
+	// IsBusy reports whether a further message would wait for the link.
+	IsBusy bool
+	// WrittenBytes includes each message whose Send has returned.
+	WrittenBytes int64
+	// AcknowledgedBytes is a lower bound of the part of WrittenBytes that has left the kernel's send queue.
+	AcknowledgedBytes int64
+}
+
+// GetUploadState returns that of the connection of the stream whose context is streamContext.
+func GetUploadState(streamContext context.Context) UploadState {
+	info := findAuthInfo(streamContext)
+	if info.connection == nil {
+		return UploadState{}
+	}
+	writtenBytes := info.connection.CountWrittenBytes()
+	return UploadState{info.connection.IsBusy(), writtenBytes, writtenBytes - int64(socket.CountUnacknowledgedBytes(info.raw))}
 }
 
 // sendMessage returns io.EOF if the stream has ended.

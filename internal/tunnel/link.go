@@ -22,6 +22,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/socket"
 	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -251,6 +252,9 @@ func (c *connection) watchHandshakes(attemptContext context.Context) {
 		previousCount = count
 	}
 }
+
+// CountUnacknowledgedBytes serves socket.CountUnacknowledgedBytes. It is 0 for a tunnel.
+func (c *connection) CountUnacknowledgedBytes() int { return socket.CountUnacknowledgedBytes(c.Conn) }
 
 // Read implements net.Conn.
 func (c *connection) Read(buffer []byte) (int, error) {

@@ -42,6 +42,9 @@ func (c *Connection) IsBusy() bool {
 	return len(c.writeSlot) > 0 || time.Since(c.startTime) < time.Duration(c.bulkReadEnd.Load())
 }
 
+// CountWrittenBytes returns the size of all frames whose writes have returned.
+func (c *Connection) CountWrittenBytes() int64 { return c.writtenBytes.Load() }
+
 // ObserveReceivedBytes calls onReceive, which must not block, whenever bytes arrive, until ctx
 // ends. A connection has one observer, the latest.
 func (c *Connection) ObserveReceivedBytes(ctx context.Context, onReceive func()) {

@@ -56,6 +56,7 @@ type Connection struct {
 	// lastRead, lastWrite and bulkReadEnd are durations since startTime.
 	startTime                        time.Time
 	lastRead, lastWrite, bulkReadEnd atomic.Int64
+	writtenBytes                     atomic.Int64
 
 	mutex          sync.Mutex
 	streams        map[uint64]*Stream
@@ -155,6 +156,7 @@ func (c *Connection) writeAndReleaseSlot(frame []byte) error {
 		// No frame may follow a partial one.
 		_ = c.Close()
 	}
+	c.writtenBytes.Add(int64(len(frame)))
 	c.lastWrite.Store(int64(time.Since(c.startTime)))
 	<-c.writeSlot
 	return err
