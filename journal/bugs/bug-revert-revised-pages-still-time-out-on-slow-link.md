@@ -19,4 +19,4 @@
 
 **Limit:** the send queue is not read outside Linux, for a tunnel, or for a custom dialer. The buffer of a TCP proxy is not visible either.
 
-**Tests:** `TestRevisedPagesCommitWhileSendBufferDrains` fails without the fix. `TestIngestWithoutQuorumTimesOutWithSendBuffer` checks that the timeout still ends, and `TestUnacknowledgedBytesAreCountedUntilPeerReads` uses a real socket. The tester's script passes.
+**Tests:** `TestRevisedPagesCommitWhileSendBufferDrains` fails without the fix. `TestIngestWithoutQuorumTimesOutWithSendBuffer` checks that the timeout still ends, and `TestUnacknowledgedBytesAreCountedUntilPeerReads` uses a real socket. The tester's script commits in its first attempt, also at 1 Mbit/s. Its exit code alone is too weak: a build that did not yet read the queue passed in the fourth attempt.
