@@ -153,18 +153,22 @@ func TestRevisedPagesCommitOnSlowLink(t *testing.T) {
 	})
 }
 
-// The quorum is lost while the transactions of the revised pages are being uploaded.
+// requireTimeoutAfterQuorumLoss ends the quorum while the transactions of the revised pages are being uploaded.
+func (f *rollbackFixture) requireTimeoutAfterQuorumLoss() {
+	stopWorker := startWorker(f.t, f.cluster)
+	require.Contains(f.t, f.ingestRevision(1), `"committed":400,`)
+	stopWorker()
+	time.AfterFunc(35*time.Second, func() {
+		f.cluster.StoreNodes[1].Kill()
+		f.cluster.StoreNodes[2].Kill()
+	})
+	require.Contains(f.t, f.ingestRevision(2), `"code":"unavailable"`)
+}
+
 func TestRevisedPagesWithoutQuorumTimeOutOnSlowLink(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startSlowLinkFixture(t, 3)
-		stopWorker := startWorker(t, f.cluster)
-		require.Contains(t, f.ingestRevision(1), `"committed":400,`)
-		stopWorker()
-		time.AfterFunc(35*time.Second, func() {
-			f.cluster.StoreNodes[1].Kill()
-			f.cluster.StoreNodes[2].Kill()
-		})
-		require.Contains(t, f.ingestRevision(2), `"code":"unavailable"`)
+		f.requireTimeoutAfterQuorumLoss()
 	})
 }
 
@@ -180,13 +184,6 @@ func TestRevisedPagesCommitWhileSendBufferDrains(t *testing.T) {
 func TestIngestWithoutQuorumTimesOutWithSendBuffer(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startFixtureWithTransport(t, 3, newBufferedConnection)
-		stopWorker := startWorker(t, f.cluster)
-		require.Contains(t, f.ingestRevision(1), `"committed":400,`)
-		stopWorker()
-		time.AfterFunc(35*time.Second, func() {
-			f.cluster.StoreNodes[1].Kill()
-			f.cluster.StoreNodes[2].Kill()
-		})
-		require.Contains(t, f.ingestRevision(2), `"code":"unavailable"`)
+		f.requireTimeoutAfterQuorumLoss()
 	})
 }
