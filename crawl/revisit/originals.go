@@ -165,5 +165,8 @@ func (r *Resolver) loadOriginal(rank string) (original *warc.Record, request war
 		return original, exchange.Request, err
 	}
 	request, err = r.originalRequests.FindRequest(exchange, r.overrides.AssumesGET)
+	if r.HasUnreadInput && r.originalRequests.FindLinkedRequest(exchange) == 0 {
+		request |= warc.RequestMissing
+	}
 	return original, request, err
 }

@@ -39,6 +39,12 @@ func (r *Resolver) FindRequest(response *warc.Exchange) (warc.RequestKinds, erro
 	return r.requests.FindRequest(response, r.overrides.AssumesGET)
 }
 
+// FindLinkedRequest is FindRequest for an input that IndexRequests could read only in part. It
+// returns zero unless an ID links response to a request.
+func (r *Resolver) FindLinkedRequest(response *warc.Exchange) warc.RequestKinds {
+	return r.requests.FindLinkedRequest(response)
+}
+
 // pairedOriginal is the item of a record in a pairing window. rank is empty unless it is an original.
 type pairedOriginal struct {
 	rank     string

@@ -48,13 +48,17 @@ type storedRevisit struct {
 // Resolver resolves the revisits of one set of inputs. It creates no
 // file until it needs one. Its phases are in this order:
 //
-//  1. AddRevisit, RetainRecord, IndexRequests and FindRequest, concurrently.
+//  1. AddRevisit, RetainRecord, IndexRequests, FindRequest and FindLinkedRequest, concurrently.
 //  2. FindOriginals for each input that can be read again, concurrently.
 //  3. ReadRecords.
 //
 // Close may be called at any time, and makes the calls in progress fail. A failure of a
 // temporary file wraps input.ErrTemporaryFile.
 type Resolver struct {
+	// HasUnreadInput may be set before phase 3. The request of an original then counts as missing
+	// unless an ID links the two.
+	HasUnreadInput bool
+
 	overrides input.Overrides
 	// requests is filled in phase 1, and originalRequests in the later ones.
 	requests, originalRequests *pairing.Index

@@ -2,6 +2,7 @@ package loader
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -38,6 +39,9 @@ type inputFile struct {
 	object *location.Object
 	// err is why the file could not be listed or read.
 	err error
+	// listingError is the err of a path that could not be listed, and so may hide files. It is
+	// nil if the path is known to have none. Unlike err, it does not change while files are read.
+	listingError error
 
 	// version is set only with a checkpoint.
 	version fileVersion
@@ -85,7 +89,7 @@ func listInputFiles(ctx context.Context, arguments []string) (files []*inputFile
 		_ = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 			switch {
 			case err != nil:
-				files = append(files, &inputFile{path: path, err: err})
+				files = append(files, newUnlistedFile(path, err))
 			case path != root && strings.HasPrefix(entry.Name(), "."):
 				if entry.IsDir() {
 					return fs.SkipDir
@@ -113,11 +117,18 @@ func describeInputFile(path string) *inputFile {
 	info, err := os.Stat(path)
 	switch {
 	case err != nil:
-		return &inputFile{path: path, err: err}
+		return newUnlistedFile(path, err)
 	case !info.Mode().IsRegular():
 		return &inputFile{path: path}
 	}
 	return &inputFile{path: path, info: info}
+}
+
+func newUnlistedFile(path string, err error) *inputFile {
+	if errors.Is(err, fs.ErrNotExist) {
+		return &inputFile{path: path, err: err}
+	}
+	return &inputFile{path: path, err: err, listingError: err}
 }
 
 func isCrawlFileName(name string) bool {

@@ -34,6 +34,8 @@ type inputReader struct {
 	// allFiles has the files of every partition and of earlier runs.
 	allFiles     []*inputFile
 	indexAllOnce sync.Once
+	// indexAllError is the result of indexAllOnce.
+	indexAllError error
 }
 
 // readFiles adds the records of files, and then their revisits, whose originals may be in

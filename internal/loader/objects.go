@@ -25,6 +25,7 @@ func listInputObjects(ctx context.Context, url string) (files []*inputFile, igno
 	}
 	switch {
 	case err != nil:
+		return []*inputFile{newUnlistedFile(url, err)}, ignoredPaths
 	case len(objects) == 0:
 		err = errors.New("no object has this key or prefix")
 	case len(files) == 0:

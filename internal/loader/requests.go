@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -15,7 +16,7 @@ import (
 // reads the input again, so a crawl whose requests are all linked to their responses pays nothing.
 func (r *inputReader) newRequestFinder(ctx context.Context, file *inputFile) func(*warc.Exchange) (warc.RequestKinds, error) {
 	indexRequests := sync.OnceValue(func() error {
-		r.indexAllOnce.Do(func() { r.indexAllRequests(ctx) })
+		r.indexAllOnce.Do(func() { r.indexAllError = r.indexAllRequests(ctx) })
 		if file.hasIndexedRequests {
 			return nil
 		}
@@ -24,21 +25,33 @@ func (r *inputReader) newRequestFinder(ctx context.Context, file *inputFile) fun
 	return func(response *warc.Exchange) (warc.RequestKinds, error) {
 		if err := indexRequests(); err != nil {
 			return 0, err
+		} else if r.indexAllError == nil {
+			return r.resolver.FindRequest(response)
+		} else if kinds := r.resolver.FindLinkedRequest(response); kinds != 0 {
+			return kinds, nil
 		}
-		return r.resolver.FindRequest(response)
+		// Every other rule depends on the absence of requests.
+		return 0, r.indexAllError
 	}
 }
 
-// indexAllRequests ignores a file that cannot be read. The load that ingests it reports that.
-func (r *inputReader) indexAllRequests(ctx context.Context) {
+// indexAllRequests reads all files that it can, and returns the error of one that it cannot list or read.
+func (r *inputReader) indexAllRequests(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(maxParallelFiles)
 	for _, file := range r.allFiles {
-		if file.info != nil && ctx.Err() == nil {
-			group.Go(func() error { return r.indexFileRequests(ctx, file, false) })
-		}
+		group.Go(func() error {
+			err := cmp.Or(context.Cause(ctx), file.listingError)
+			if err == nil && file.info != nil {
+				err = r.indexFileRequests(ctx, file, false)
+			}
+			if err != nil {
+				return fmt.Errorf("the request of a response may be in %s; run the command again once that path is readable, or omit it: %w", file.getName(), unwrapPathError(err))
+			}
+			return nil
+		})
 	}
-	_ = group.Wait()
+	return group.Wait()
 }
 
 func (r *inputReader) indexFileRequests(ctx context.Context, file *inputFile, isExhaustive bool) error {

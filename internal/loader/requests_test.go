@@ -2,12 +2,14 @@ package loader
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl/input"
 )
 
@@ -74,4 +76,80 @@ func TestRequestIsFoundAfterLargePages(t *testing.T) {
 		formatWARCRecord("WARC-Type: request\r\nWARC-Concurrent-To: <urn:a>\r\n", "POST / HTTP/1.1\r\n\r\n")
 	summary := newTestLoad(writeFiles(t, content)...).runLoad(t, nil)
 	require.Equal(t, []int64{largePageCount, 1}, []int64{summary.Committed, summary.SkippedByReason["non_get"]})
+}
+
+// runLoadWithUnreadableFile makes path unreadable between the listing and the first read, and restores it afterwards.
+func (l *testLoad) runLoadWithUnreadableFile(t *testing.T, path string) *Summary {
+	t.Helper()
+	summary := l.runLoad(t, func() { require.NoError(t, os.Rename(path, path+".moved")) })
+	require.NoError(t, os.Rename(path+".moved", path))
+	return summary
+}
+
+func TestUnreadableFileOfAnotherPartitionFailsResponseWithoutLinkedRequest(t *testing.T) {
+	response := formatWARCRecord("WARC-Type: response\r\nWARC-Concurrent-To: <urn:a>\r\n", pageBlock)
+	wgetInfo := formatWARCRecord("WARC-Type: warcinfo\r\n", "software: Wget/1.21.3 (linux-gnu)")
+	for name, testCase := range map[string]struct {
+		requestBlock, responseFile string
+		expectedCommitCount        int64
+	}{
+		"GET":  {getBlock, wgetInfo + response, 1},
+		"POST": {"POST / HTTP/1.1\r\n\r\n", response, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			partition, directory := client.Partition{Count: 2}, t.TempDir()
+			pathByIsInPartition := map[bool]string{}
+			for index := 0; len(pathByIsInPartition) < 2; index++ {
+				path := filepath.Join(directory, fmt.Sprint(index, ".warc"))
+				pathByIsInPartition[isInPartition(path, partition)] = path
+			}
+			writeFile(t, pathByIsInPartition[true], testCase.responseFile)
+			requestPath := writeFile(t, pathByIsInPartition[false], formatWARCRecord("WARC-Type: request\r\nWARC-Record-ID: <urn:a>\r\n", testCase.requestBlock))
+			load := newTestLoad(directory)
+			load.Partition, load.CheckpointPath = partition, filepath.Join(t.TempDir(), "checkpoint")
+			summary := load.runLoadWithUnreadableFile(t, requestPath)
+			require.Zero(t, summary.Committed)
+			require.False(t, summary.Complete)
+			require.Len(t, load.messages, 1)
+			require.Regexp(t, "may be in "+requestPath+"; .*: no such file", load.messages[0])
+			summary = load.runLoad(t, nil)
+			require.True(t, summary.Complete)
+			require.Equal(t, testCase.expectedCommitCount, summary.Committed)
+		})
+	}
+}
+
+func TestUnreadableFileDoesNotFailResponseWithLinkedRequest(t *testing.T) {
+	paths := writeFiles(t, "", formatWARCRecord("WARC-Type: request\r\nWARC-Record-ID: <urn:a>\r\n", getBlock),
+		formatWARCRecord("WARC-Type: response\r\nWARC-Concurrent-To: <urn:a>\r\n", pageBlock))
+	summary := newTestLoad(paths...).runLoadWithUnreadableFile(t, paths[0])
+	require.Equal(t, []int64{1, 1}, []int64{summary.Committed, summary.UnreadableFiles})
+}
+
+func TestUnlistedPathFailsUnlinkedResponseUnlessItHasNoFiles(t *testing.T) {
+	responsePath := writeFiles(t, formatWARCRecord("WARC-Type: response\r\n", pageBlock))[0]
+	cyclicPath := filepath.Join(t.TempDir(), "cycle")
+	require.NoError(t, os.Symlink(cyclicPath, cyclicPath))
+	for path, expectedCommitCount := range map[string]int64{cyclicPath: 0, cyclicPath + ".absent": 1, t.TempDir(): 1} {
+		require.Equal(t, expectedCommitCount, newTestLoad(path, responsePath).runLoad(t, nil).Committed, path)
+	}
+}
+
+func TestRevisitStaysPendingWhileRequestOfItsOriginalIsUnreadable(t *testing.T) {
+	for method, expectedCommitCount := range map[string]int64{"GET": 1, "POST": 0} {
+		paths := writeFiles(t,
+			formatWARCRecord("WARC-Type: request\r\nWARC-Concurrent-To: <urn:original>\r\n", method+" / HTTP/1.1\r\n\r\n"),
+			formatWARCRecord("WARC-Type: response\r\nWARC-Record-ID: <urn:original>\r\n", pageBlock+"<a href=/original>"),
+			formatWARCRecord("WARC-Type: request\r\nWARC-Record-ID: <urn:a>\r\n", getBlock)+
+				formatWARCRecord("WARC-Type: revisit\r\nWARC-Refers-To: <urn:original>\r\nWARC-Concurrent-To: <urn:a>\r\n", strings.TrimSuffix(pageBlock, "<html>")))
+		load := newTestLoad(paths[:2]...)
+		load.CheckpointPath = filepath.Join(t.TempDir(), "checkpoint")
+		require.Equal(t, expectedCommitCount, load.runLoad(t, nil).Committed, method)
+		load.Paths = paths
+		clear(load.lines)
+		require.False(t, load.runLoadWithUnreadableFile(t, paths[0]).Complete, method)
+		require.NotContains(t, fmt.Sprint(load.lines), "/original", method)
+		require.True(t, load.runLoad(t, nil).Complete, method)
+		require.Equal(t, method == "GET", strings.Contains(fmt.Sprint(load.lines), "/original"), method)
+	}
 }

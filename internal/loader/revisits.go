@@ -37,6 +37,9 @@ func (r *inputReader) resolveRevisits(ctx context.Context, files []*inputFile) e
 	if err != nil {
 		return err
 	}
+	r.resolver.HasUnreadInput = slices.ContainsFunc(files, func(file *inputFile) bool {
+		return file.listingError != nil || file.info != nil && file.err != nil
+	})
 	var line []byte
 	needsRetry := make([]bool, len(files))
 	err = r.resolver.ReadRecords(ctx, r.budget, func(fileIndex int, record input.Record) error {
@@ -51,6 +54,9 @@ func (r *inputReader) resolveRevisits(ctx context.Context, files []*inputFile) e
 	})
 	if errors.Is(err, input.ErrTemporaryFile) {
 		return r.reportUnresolvedFiles(ctx, files, err)
+	} else if r.resolver.HasUnreadInput {
+		// The revisits stay pending, since the unread part may have a better original.
+		return err
 	}
 	// A later run retries the other files, and reports again what stays unresolved.
 	for _, file := range files {

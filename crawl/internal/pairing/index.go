@@ -100,10 +100,15 @@ func (x *Index) AddRequestIDs(request *warc.Exchange) {
 	}
 }
 
+// FindLinkedRequest returns the kinds of the requests that an ID links to response, or zero.
+func (x *Index) FindLinkedRequest(response *warc.Exchange) warc.RequestKinds {
+	return x.loadSummary(listIDKeys(response)...).kinds
+}
+
 // FindRequest returns the kinds of all requests that an unlinked response may answer. If
 // assumesGET is set, it returns the one that invalidates least, preferring those with its date.
 func (x *Index) FindRequest(response *warc.Exchange, assumesGET bool) (warc.RequestKinds, error) {
-	kinds := x.loadSummary(listIDKeys(response)...).kinds
+	kinds := x.FindLinkedRequest(response)
 	var sameDateKinds warc.RequestKinds
 	isAbsent, hasTooFewRequests := false, false
 	if kinds == 0 {
