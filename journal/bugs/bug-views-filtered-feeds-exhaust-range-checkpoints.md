@@ -15,3 +15,5 @@
 **Still open,** as `undecided-lock-exhausts-range-checkpoints`: filters with a locked row between them need separate checkpoints, of about 50 bytes with short bounds, so some thousands of them still fill the timeline. One checkpoint over such a row would accept the token of a reader that later saw its commit. The exact set of decided rows has no bounded form, so a full fix must move the checkpoints out of the timeline, which every client receives.
 
 **Tests:** `TestRangeCheckpointsOfOneShardDoNotAccumulate`, `TestRangeCheckpointsOfShardWithUndecidedLockDoNotAccumulate`, `TestRangeCheckpointsBetweenTwoLocksDoNotAccumulate`, and for the open part `TestRangeCheckpointsThatLocksSeparateDoNotAccumulate`. `TestCheckpointOfRangesCoversNoOtherRowsAndNoLaterToken` expected a refusal for a domain whose rows the checkpoint now covers, since they are decided. It expects one for a domain of another shard, for one beyond the lock, and for one that has the lock in its first row.
+
+With exact hints, none of those tests failed without the wait for the extended range, as a model testing the feeds found. `TestExtendedCheckpointCoversNoLockedRowWithAnyHints` has a lock before or after the range, with exact, missing and stale hints. Its four cases with missing or stale hints fail without that wait.
