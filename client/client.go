@@ -85,6 +85,7 @@ func Open(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	router.EnableRollbackRecovery()
 	c := &Client{router: router, cleanups: semaphore.NewWeighted(math.MaxInt64), slowCallPin: newSlowCallPin(router)}
 	c.polls.getTimeoutExtension = router.GetElectionTimeoutExtension
 	c.sealedInternals = sealed.NewValue(internals{c})

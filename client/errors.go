@@ -30,7 +30,8 @@ var (
 	// every coordinator do not match those of the client.
 	ErrIncompatibleCluster = routing.ErrIncompatibleCluster
 	// ErrClusterReplaced reports that the coordinators' addresses have passed to another
-	// cluster than the one that the client first reached. Every later call fails too:
+	// cluster than the one that the client first reached, or to a copy of that from before a
+	// restore, a recovery or a finalized upgrade. Every later call fails too:
 	// open a new client, or use RunWithClient.
 	ErrClusterReplaced = routing.ErrClusterReplaced
 	// ErrTooLarge reports a transaction past MaxTransactionBytes, MaxRowWriteBytes or a store's memory for notifications,

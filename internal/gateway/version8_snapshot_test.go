@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"log/slog"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -106,8 +107,16 @@ func TestPageFieldsOfVersion8StartDuringRankingFill(t *testing.T) {
 func TestRunningGatewayReturnsToVersion7AfterRollback(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		cluster, isUpgraded := startVersion7Cluster(t)
-		gateway := startService(t.Context(), t, cluster.NewClient())
-		time.Sleep(time.Second)
+		var current currentService
+		go func() {
+			config := client.Config{Coordinators: cluster.Coordinators(), DialOptions: cluster.NewDialOptions()}
+			_ = client.RunWithClient(t.Context(), config, func(ctx context.Context, clusterClient *client.Client) error {
+				return current.serveCluster(ctx, t.Context(), clusterClient, defaultIngestLimits, true, slog.New(slog.DiscardHandler))
+			})
+		}()
+		time.Sleep(10 * time.Second)
+		require.NoError(t, current.checkOpen())
+		gateway := current.Load()
 		rollBack := copyCluster(cluster)
 		isUpgraded.Store(true)
 		time.Sleep(20 * time.Second)
@@ -118,9 +127,10 @@ func TestRunningGatewayReturnsToVersion7AfterRollback(t *testing.T) {
 
 		rollBack()
 		_, err = gateway.cluster.NewSnapshot(t.Context())
-		require.NoError(t, err)
-		// The gateway repeats its schema upgrade in this time.
+		require.ErrorIs(t, err, client.ErrClusterReplaced)
+		// The gateway opens a new client and repeats its schema upgrade in this time.
 		time.Sleep(20 * time.Second)
+		gateway = current.Load()
 		snapshot, err := gateway.cluster.NewSnapshot(t.Context())
 		require.NoError(t, err)
 		isVersion8, err := gateway.index.IsVersion8Snapshot(t.Context(), snapshot)

@@ -39,6 +39,8 @@ const (
 type route struct {
 	shard        *pb.ShardDescriptor
 	leaderNodeID atomic.Uint64
+	// timeline is that of the router when it cached shard.
+	timeline *Timeline
 	// outage is nil if the last call to the shard reached its leader.
 	outage       atomic.Pointer[outage]
 	announcement atomic.Pointer[announcement]
@@ -94,6 +96,7 @@ func (r *route) isRepairDue(now time.Time, outageDuration time.Duration) bool {
 // repairRoute may start a lookup of row, and does not wait for it.
 func (r *Router) repairRoute(cached *route, row []byte, outageDuration time.Duration) {
 	if cached.isRepairDue(time.Now(), outageDuration) {
+		r.startTimelineConfirmation()
 		r.startRefresh(row, repairShardCount)
 	}
 }
@@ -184,10 +187,13 @@ func (r *Router) learnLocations(locations []*pb.ShardLocation, isFromStore bool)
 	defer r.mutex.Unlock()
 	for _, location := range locations {
 		shard := location.Shard
+		if !isFromStore {
+			r.dropOutdatedRoutes(shard)
+		}
 		_, cached := r.shards.Find(shard.Start)
 		switch {
 		case r.shards.IsNewer(shard):
-			cached = &route{shard: shard.CloneVT()}
+			cached = &route{shard: shard.CloneVT(), timeline: r.GetTimeline()}
 			cached.leaderNodeID.Store(shard.Membership.Members[0].NodeId)
 			r.shards.Put(cached.shard, cached)
 		case !isFromStore || cached == nil || cached.shard.Id != shard.Id:
@@ -231,11 +237,15 @@ func (r *Router) ListShards(ctx context.Context, start, end []byte) ([]*pb.Shard
 }
 
 func (r *Router) newLookup(row []byte, shardCount uint32) *pb.LocateShardsRequest {
-	return &pb.LocateShardsRequest{Start: row, Limit: shardCount, DirectoryVersion: r.GetDirectory().Version}
+	request := &pb.LocateShardsRequest{Start: row, Limit: shardCount}
+	if directory := r.GetDirectory(); !r.isOutdatedTimeline(directory.timeline) {
+		request.DirectoryVersion = directory.Version
+	}
+	return request
 }
 
 func (r *Router) learnLookup(response *pb.LocateShardsResponse) {
-	r.UpdateDirectory(response.GetDirectory())
+	r.cacheDirectory(response.GetDirectory(), response.GetHistory().GetStartTimestamp() >= r.GetHistoryStart())
 	raiseTimestamp(&r.lookupHistoryStart, response.GetHistory().GetStartTimestamp())
 	r.learnLocations(response.GetLocations(), false)
 }

@@ -13,7 +13,8 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// ErrClusterReplaced reports that another cluster answers at the coordinators' addresses.
+// ErrClusterReplaced reports that another cluster answers at the coordinators' addresses, or a copy
+// of the same one with a lower history start or cluster version.
 var ErrClusterReplaced = errors.New("the cluster was replaced")
 
 // knownHistory is the newest pb.History that any response has had.
@@ -59,11 +60,6 @@ func (r *Router) GetHistoryStart() uint64 { return r.history.startTimestamp.Load
 
 // GetClusterVersion returns the greatest pb.History.ClusterVersion of the current timeline. A rollback can lower it.
 func (r *Router) GetClusterVersion() uint32 { return uint32(r.GetTimeline().clusterVersion.Load()) }
-
-// RecordHistoryStart tells the router of a history start that another process of its cluster knows.
-func (r *Router) RecordHistoryStart(timestamp uint64) {
-	raiseTimestamp(&r.history.startTimestamp, timestamp)
-}
 
 // checkTimestamps learns the history and the timeline of a response from the oracle or a relay. It
 // refuses timestamps that precede the known history, as all of a replaced coordinator group do.

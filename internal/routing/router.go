@@ -58,6 +58,9 @@ type Router struct {
 	lookupHistoryStart atomic.Uint64
 	// lastGapTime is that of the last lookup whose response had no shard for its row.
 	lastGapTime atomic.Pointer[time.Time]
+	// recoversFromRollback is set by EnableRollbackRecovery.
+	recoversFromRollback  bool
+	timelineConfirmations singleflight.Group
 
 	mutex  sync.RWMutex
 	shards shardmap.Map[*route]
@@ -68,6 +71,8 @@ type Router struct {
 type Directory struct {
 	Version uint64
 	Stores  map[uint64]*pb.StoreRecord
+	// timeline is that of the router when it cached the list.
+	timeline *Timeline
 }
 
 // New returns a router. It connects on first use.
@@ -110,13 +115,17 @@ func (r *Router) GetSchedule() pacing.Schedule {
 }
 
 // UpdateDirectory caches a list of stores, unless it is nil or older.
-func (r *Router) UpdateDirectory(update *pb.Directory) {
+func (r *Router) UpdateDirectory(update *pb.Directory) { r.cacheDirectory(update, false) }
+
+// cacheDirectory is UpdateDirectory. With hasKnownFences, update also replaces a greater version of an earlier timeline.
+func (r *Router) cacheDirectory(update *pb.Directory, hasKnownFences bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if update.GetVersion() <= r.GetDirectory().Version {
+	cached := r.GetDirectory()
+	if update == nil || (update.Version <= cached.Version && (!hasKnownFences || !r.isOutdatedTimeline(cached.timeline))) {
 		return
 	}
-	directory := &Directory{Version: update.Version, Stores: map[uint64]*pb.StoreRecord{}}
+	directory := &Directory{Version: update.Version, Stores: map[uint64]*pb.StoreRecord{}, timeline: r.GetTimeline()}
 	for _, store := range update.Stores {
 		directory.Stores[store.NodeId] = store
 	}

@@ -148,12 +148,12 @@ func (r *Router) requestFromRelay(stream *timestampStream, request *pb.Timestamp
 	if relay == nil {
 		return nil
 	}
-	known := r.GetTimeline()
-	request.RelayNodeId, request.TimelineId = relay.NodeId, known.ID[:]
+	prior := r.getPriorKnowledge()
+	request.RelayNodeId, request.TimelineId = relay.NodeId, prior.timeline.ID[:]
 	startTime := time.Now()
 	response, err := stream.exchange(r.ctx, relay.connection, request, r.relays.getTimeout())
 	r.relays.recordResult(relay, time.Since(startTime), err)
-	if err != nil || r.checkTimestamps(known, request, response) != nil {
+	if err != nil || r.checkOracleResponse(prior, request, response) != nil {
 		return nil
 	}
 	r.relays.updateList(response.GetRelayList())
@@ -163,8 +163,8 @@ func (r *Router) requestFromRelay(stream *timestampStream, request *pb.Timestamp
 // requestFromOracle tries each coordinator once. After a late answer it acts as with waitsWhileLive.
 func (r *Router) requestFromOracle(stream *timestampStream, request *pb.TimestampRequest, waitsWhileLive bool) (response *pb.TimestampResponse, err error) {
 	_, err = r.coordinators.tryEach(func(connection *grpc.ClientConn) (err error) {
-		startTime, known := time.Now(), r.GetTimeline()
-		request.TimelineId = known.ID[:]
+		startTime, prior := time.Now(), r.getPriorKnowledge()
+		request.TimelineId = prior.timeline.ID[:]
 		if waitsWhileLive || r.oracleDelay.Load() != 0 {
 			response, err = r.exchangeWhileLive(connection, request)
 		} else {
@@ -179,7 +179,7 @@ func (r *Router) requestFromOracle(stream *timestampStream, request *pb.Timestam
 			return err
 		}
 		r.recordOracleDelay(time.Since(startTime))
-		return r.checkTimestamps(known, request, response)
+		return r.checkOracleResponse(prior, request, response)
 	})
 	if err != nil {
 		return nil, err

@@ -14,6 +14,4 @@ The cached block list had the same fault: if the clock of the new timeline was b
 
 **Cost:** after all coordinators have rebooted, a running gateway or worker must read the metadata shard once before it can do without it again.
 
-**Rejected:** ending the router at a lower version would also end the clients of applications, which follow a new timeline otherwise.
-
-**Not examined on processes:** a write that has selected the forms of version 8 before the rollback can be retried after it. The history start, and with it the index ID and the suffix list, also survives a rollback to a copy from before a restore.
+**Second fix:** the first fix kept the client open, so that applications would follow the new timeline. But a write that had selected the forms of version 8 before the rollback was then retried and committed at version 7, as `TestWriteOfVersion8DoesNotCommitAfterRollbackToVersion7` shows. A client now [ends with `ErrClusterReplaced`](bug-feeds-stale-client-stops-cluster-after-rollback.md) before it uses a timestamp of a lower cluster version or history start. `TestRunningGatewayReturnsToVersion7AfterRollback` therefore opens its client with `RunWithClient`, as a gateway does, and checks the same final state.

@@ -76,7 +76,6 @@ func (s *Server) Execute(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.
 		if batch.ClusterId != 0 && batch.ClusterId != s.ClusterID {
 			return fmt.Errorf("requests for cluster %x reached store %q of cluster %x", batch.ClusterId, s.StoreName, s.ClusterID)
 		}
-		s.Router.RecordHistoryStart(batch.HistoryStartTimestamp)
 		s.Router.RecordSenderTimestamp(batch)
 		for requests := range slices.Chunk(batch.Requests, commit.MaxChangesPerEntry) {
 			for stream.pendingCount.Load()+int64(len(requests)) > maxStreamRequests {
@@ -88,9 +87,20 @@ func (s *Server) Execute(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.
 			}
 			stream.pendingCount.Add(int64(len(requests)))
 			stream.keepAlive.start()
-			stream.scheduleRequests(requests)
+			stream.scheduleRequests(stream.refuseUnknownHistory(batch.HistoryStartTimestamp, requests))
 		}
 	}
+}
+
+// refuseUnknownHistory answers the requests that fail CheckSenderHistory, and returns the others.
+func (s *clientStream) refuseUnknownHistory(historyStart uint64, requests []*pb.Request) []*pb.Request {
+	return slices.DeleteFunc(requests, func(request *pb.Request) bool {
+		failure := s.server.Router.CheckSenderHistory(historyStart, request)
+		if failure != nil {
+			s.responses.Push(&pb.Response{Id: request.Id, Failure: s.server.newFailure(request.Start, failure)})
+		}
+		return failure != nil
+	})
 }
 
 // StartTask runs task concurrently. Execute waits for it.
