@@ -162,32 +162,32 @@ class Transport:
                     raise
         raise CutwaterError("unreachable", f"none of {MAX_PART_ATTEMPTS} requests reached the gateway that has the earlier parts of the body")
 
-    def _send_parts(self, method: str, path: str, parameters: Mapping[str, object], body: bytes, headers: Mapping[str, str]) -> Any:
-        """Send body in several requests, by the protocol of internal/gateway/transfer."""
-        upload_id, checksum = uuid.uuid4().hex, compute_crc32c(body)
+    def _send_parts(self, method: str, path: str, parameters: Mapping[str, object], body: bytes, headers: Mapping[str, str], sender_id: str) -> Any:
+        """Send body in several requests, by the protocol of internal/gateway/transfer. The gateway discards an earlier upload of sender_id."""
+        upload_id, checksum = f"{sender_id}.{uuid.uuid4().hex}", compute_crc32c(body)
         for offset in range(0, len(body), MAX_REQUEST_BYTES):
             part_headers = {**headers, "Cutwater-Upload-Length": str(len(body)), "Cutwater-Upload-Part": f"{upload_id} {offset} {checksum:x}"}
             if (result := self._send_part(method, path, parameters, body[offset : offset + MAX_REQUEST_BYTES], part_headers)) is not None:
                 return result
         raise CutwaterError("unreachable", f"the gateway expects another part after all {len(body)} bytes of the body")
 
-    def _send_request(self, method: str, path: str, parameters: Mapping[str, object], body: bytes | None, headers: Mapping[str, str]) -> Any:
-        """Return the JSON response. A body that a proxy rejects as too large is sent in parts."""
-        try:
-            with self._open_response(method, path, parameters, body, headers) as response:
-                return json.loads(response.read())
-        except CutwaterError as error:
-            if (error.code, error.status) != ("http_error", 413) or body is None or len(body) <= MAX_REQUEST_BYTES:
-                raise
-        return self._send_parts(method, path, parameters, body, headers)
-
     def fetch_json(self, method: str, path: str, parameters: Mapping[str, object], body: bytes | None = None, headers: Mapping[str, str] | None = None) -> Any:
-        """Send a request that is safe to repeat, with retries."""
-        backoff = Backoff(self.retry_timeout_seconds)
+        """Send a request that is safe to repeat, with retries. A body that a proxy may have rejected as too large is sent in parts."""
+        backoff, parameters = Backoff(self.retry_timeout_seconds), {"timeout": SERVER_TIMEOUT, **parameters}
+        sender_id: str | None = None
         while True:
             try:
-                return self._send_request(method, path, {"timeout": SERVER_TIMEOUT, **parameters}, body, headers or {})
+                if body and sender_id:
+                    return self._send_parts(method, path, parameters, body, headers or {}, sender_id)
+                with self._open_response(method, path, parameters, body, headers) as response:
+                    return json.loads(response.read())
             except CutwaterError as error:
+                is_too_large = (error.code, error.status) == ("http_error", 413)
+                # If a proxy closes a TLS connection before the whole body is written, its 413 is never read.
+                if not sender_id and len(body or b"") > MAX_REQUEST_BYTES and (is_too_large or error.code == "unreachable"):
+                    sender_id = uuid.uuid4().hex
+                    if is_too_large:
+                        continue
                 backoff.wait_or_raise(error)
 
     def stream_lines(self, path: str, parameters: Mapping[str, object]) -> Iterator[Any]:

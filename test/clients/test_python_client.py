@@ -88,16 +88,21 @@ def run_recording_proxy(endpoint: str, respond: Callable[[str, bytes], tuple[int
 
 
 @contextlib.contextmanager
-def run_limiting_proxy(endpoint: str, part_statuses: list[int]) -> Iterator[str]:
-    """Yield the endpoint of a proxy with nginx's limit on a body. It answers parts at an offset above zero with part_statuses first."""
+def run_limiting_proxy(endpoint: str, part_statuses: list[int], sends_413: bool = True) -> Iterator[str]:
+    """Yield the endpoint of a proxy with nginx's limit on a body. It answers parts at an offset above zero with part_statuses first.
+
+    It closes the connection without a response for a status of zero, and for a large body unless sends_413.
+    """
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_POST(self) -> None:
             body = self.rfile.read(int(self.headers["Content-Length"]))
             if len(body) > 1 << 20:
-                self.send_error(413)
+                if sends_413:
+                    self.send_error(413)
             elif part_statuses and self.headers.get("Cutwater-Upload-Part", "- 0").split()[1] != "0":
-                self.send_error(part_statuses.pop())
+                if status := part_statuses.pop():
+                    self.send_error(status)
             else:
                 with contextlib.closing(http.client.HTTPConnection(endpoint.removeprefix("http://"))) as connection:
                     connection.request("POST", self.path, body, dict(self.headers))
@@ -213,6 +218,18 @@ class ClientTest(unittest.TestCase):
         part_statuses = [416] * 100
         with run_limiting_proxy(self.cluster.endpoint, part_statuses) as endpoint:
             result = Client(endpoint).ingest_changes([build_page("http://restart.com/") | {"unknown": "x" * (1 << 20)}])
+        self.assertEqual((result["committed"], part_statuses), (1, []))
+
+    def test_page_is_sent_in_parts_if_413_of_proxy_is_lost(self) -> None:
+        with run_limiting_proxy(self.cluster.endpoint, [], sends_413=False) as endpoint:
+            result = Client(endpoint).ingest_changes([build_page("http://lost-status.com/") | {"unknown": "x" * (1 << 20)}])
+        self.assertEqual(result["committed"], 1)
+
+    def test_abandoned_upload_does_not_block_its_retry(self) -> None:
+        """The page takes over half of the gateway's capacity for uploads, and an abandoned upload expires only after 60 s."""
+        part_statuses = [0]
+        with run_limiting_proxy(self.cluster.endpoint, part_statuses) as endpoint:
+            result = Client(endpoint, retry_timeout_seconds=10).ingest_changes([build_page("http://abandoned.com/") | {"unknown": "x" * (33 << 20)}])
         self.assertEqual((result["committed"], part_statuses), (1, []))
 
     def test_change_above_limit_of_gateway_is_rejected_alone_through_proxy(self) -> None:

@@ -290,3 +290,37 @@ func TestAbandonedUploadReleasesItsCapacity(t *testing.T) {
 		require.NoError(t, startUpload("second", MaxPartBytes))
 	})
 }
+
+// runUploadWithInterruption calls interrupt before the server reads the second part of the first upload.
+func runUploadWithInterruption(t *testing.T, capacityBytes int64, interrupt func(*http.Client)) (client *http.Client, body []byte, err error) {
+	echo := newEchoHandler(NewUploads(capacityBytes))
+	var partCount atomic.Int64
+	client = startBalancer(t, MaxPartBytes, bytes.Clone, func(writer http.ResponseWriter, request *http.Request) {
+		if partCount.Add(1) == 2 {
+			interrupt(client)
+		}
+		echo(writer, request)
+	})
+	body, err = readBody(client.Post(serverURL, "", bytes.NewReader(generateBytes(3*MaxPartBytes))))
+	return client, body, err
+}
+
+func TestRetryReplacesAbandonedUpload(t *testing.T) {
+	client, _, err := runUploadWithInterruption(t, 4*MaxPartBytes, func(*http.Client) { panic(http.ErrAbortHandler) })
+	require.Error(t, err)
+	expected := generateBytes(3 * MaxPartBytes)
+	body, err := readBody(client.Post(serverURL, "", bytes.NewReader(expected)))
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, body), "%.100q", body)
+}
+
+func TestUploadDoesNotReplaceConcurrentOneOfSameTransport(t *testing.T) {
+	expected := generateBytes(3 * MaxPartBytes)
+	_, body, err := runUploadWithInterruption(t, 6*MaxPartBytes, func(client *http.Client) {
+		body, err := readBody(client.Post(serverURL, "", bytes.NewReader(expected)))
+		assert.NoError(t, err)
+		assert.True(t, bytes.Equal(expected, body), "%.100q", body)
+	})
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, body), "%.100q", body)
+}

@@ -26,6 +26,8 @@ const (
 	// maxPartFailures bounds those of the attempts that no server answers, each of which
 	// takes HAProxy 3 s.
 	maxPartFailures = 8
+	// maxIdleSenderIDs exceeds the usual number of concurrent uploads in parts.
+	maxIdleSenderIDs = 256
 	// connectTimeout bounds the dial, which includes a resolver's failover, and the TLS handshake.
 	connectTimeout = 20 * time.Second
 )
@@ -37,6 +39,8 @@ type Transport struct {
 	*http.Transport
 	// partBytes is zero until a proxy refuses a body.
 	partBytes atomic.Int64
+	// idleSenderIDs has those of finished and failed uploads. It is a queue, so that retries reuse each.
+	idleSenderIDs chan string
 }
 
 // NewTransport takes ownership of base. It bounds every phase of a request in which the
@@ -54,7 +58,7 @@ func NewTransport(base *http.Transport) *Transport {
 		}
 		return writeTimeoutConnection{connection}, nil
 	}
-	return &Transport{Transport: base}
+	return &Transport{Transport: base, idleSenderIDs: make(chan string, maxIdleSenderIDs)}
 }
 
 // writeTimeoutConnection fails a write that takes silenceTimeout. net/http writes at most 32 KiB at a time.
@@ -123,7 +127,9 @@ func (t *Transport) sendParts(request *http.Request, partBytes int) (*http.Respo
 	if _, err := io.ReadFull(body, content); err != nil {
 		return nil, err
 	}
-	uploadID, checksum := rand.Text(), crc32.Checksum(content, castagnoliTable)
+	senderID := t.acquireSenderID()
+	defer t.releaseSenderID(senderID)
+	uploadID, checksum := senderID+senderSeparator+rand.Text(), crc32.Checksum(content, castagnoliTable)
 	for offset := 0; offset < len(content); offset += partBytes {
 		part, end := request.Clone(request.Context()), min(offset+partBytes, len(content))
 		part.Header.Set(headerUploadPart, fmt.Sprintf(uploadPartFormat, uploadID, offset, checksum))
@@ -134,6 +140,22 @@ func (t *Transport) sendParts(request *http.Request, partBytes int) (*http.Respo
 		_ = response.Body.Close()
 	}
 	return nil, fmt.Errorf("%w: the server expects a part after the last", ErrDamagedUpload)
+}
+
+func (t *Transport) acquireSenderID() string {
+	select {
+	case senderID := <-t.idleSenderIDs:
+		return senderID
+	default:
+		return rand.Text()
+	}
+}
+
+func (t *Transport) releaseSenderID(senderID string) {
+	select {
+	case t.idleSenderIDs <- senderID:
+	default:
+	}
 }
 
 // sendPart repeats a part until the load balancer selects the server that has the earlier ones.

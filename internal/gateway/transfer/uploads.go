@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 )
@@ -19,6 +20,9 @@ const (
 	// ID, the offset of the part, and the CRC-32C of the whole body.
 	headerUploadPart = "Cutwater-Upload-Part"
 	uploadPartFormat = "%s %d %x"
+	// senderSeparator may end a prefix of the ID, the sender ID. A sender has one upload at a
+	// time, so its next one replaces one that it has abandoned.
+	senderSeparator = "."
 
 	// statusPartStored asks for the next part.
 	statusPartStored = http.StatusAccepted
@@ -123,6 +127,7 @@ func (u *Uploads) addPart(part uploadPart) (content []byte, statusCode int, err 
 	defer u.mutex.Unlock()
 	pending := u.uploadByID[part.uploadID]
 	if pending == nil && part.offset == 0 {
+		u.removeAbandonedUpload(part.uploadID)
 		if pending, err = u.addUpload(part.uploadID, part.uploadLength); err != nil {
 			return nil, 0, err
 		}
@@ -140,6 +145,19 @@ func (u *Uploads) addPart(part uploadPart) (content []byte, statusCode int, err 
 	}
 	u.removeUpload(part.uploadID, pending)
 	return pending.content, 0, nil
+}
+
+// removeAbandonedUpload removes the upload that has the sender ID of nextUploadID. It requires u.mutex.
+func (u *Uploads) removeAbandonedUpload(nextUploadID string) {
+	senderID, _, hasSenderID := strings.Cut(nextUploadID, senderSeparator)
+	if !hasSenderID {
+		return
+	}
+	for uploadID, pending := range u.uploadByID {
+		if strings.HasPrefix(uploadID, senderID+senderSeparator) {
+			u.removeUpload(uploadID, pending)
+		}
+	}
 }
 
 // addUpload requires u.mutex.
