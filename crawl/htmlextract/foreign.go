@@ -63,6 +63,15 @@ func (s *foreignStack) popElement(element atom.Atom, name []byte, blocks blockSt
 // closesHTMLAncestor reports whether the end tag of element also closes an unclosed svg element.
 // No stack has the open inline elements, so the common ones count as open.
 func closesHTMLAncestor(element atom.Atom, blocks blockStack) bool {
+	switch element {
+	case atom.Form:
+		// The HTML Standard removes only the form itself from the stack of open elements.
+		return false
+	case atom.Td, atom.Th, atom.Tr, atom.Caption:
+		// Their start tags are ignored outside a table.
+		tableIndex := blocks.findElement(atom.Table)
+		return tableIndex >= 0 && blocks.findElement(element) > tableIndex
+	}
 	if isBlock(element) && element != atom.P && element != atom.Br {
 		return blocks.findElement(element) >= 0
 	}
