@@ -13,6 +13,9 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/location/s3test"
@@ -249,4 +252,24 @@ func TestLocalStagedFileIsRecognizedByItsContent(t *testing.T) {
 	}
 	require.NoError(t, directory.PublishStaged(t.Context(), "file", staged))
 	requireContent(t, directory, "file", []byte("first second"))
+}
+
+func TestS3ListingKeepsSpecialCharactersOfKeys(t *testing.T) {
+	server := s3test.Start(t)
+	const name = "a\x01 b+c%41\r\u0436"
+	directory := openTestPrefix(t, "a b+c%41")
+	for _, key := range []string{name, name + "-directory/file"} {
+		_, err := server.Client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: aws.String(s3test.Bucket), Key: aws.String("a b+c%41/" + key)})
+		require.NoError(t, err)
+	}
+	entries, err := directory.ListEntries(t.Context())
+	require.NoError(t, err)
+	require.Len(t, entries, 2)
+	require.Equal(t, []string{name, name + "-directory"}, []string{entries[0].Name(), entries[1].Name()})
+}
+
+func TestKeysAreNotDecodedIfServerIgnoresEncoding(t *testing.T) {
+	page := &s3.ListObjectsV2Output{Contents: []types.Object{{Key: aws.String("a+b%41")}}}
+	require.NoError(t, decodeKeys(page))
+	require.Equal(t, "a+b%41", *page.Contents[0].Key)
 }

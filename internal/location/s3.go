@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"syscall"
@@ -20,6 +21,7 @@ import (
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/logging"
 )
@@ -142,9 +144,13 @@ func (p *prefix) ListEntries(ctx context.Context) ([]fs.FileInfo, error) {
 
 // listObjects is recursive if delimiter is nil.
 func (p *prefix) listObjects(ctx context.Context, delimiter *string) (entries []fs.FileInfo, _ error) {
-	pages := s3.NewListObjectsV2Paginator(p.client, &s3.ListObjectsV2Input{Bucket: &p.bucket, Prefix: &p.key, Delimiter: delimiter})
+	// Without an encoding, a key with a control character makes the response invalid XML.
+	pages := s3.NewListObjectsV2Paginator(p.client, &s3.ListObjectsV2Input{Bucket: &p.bucket, Prefix: &p.key, Delimiter: delimiter, EncodingType: types.EncodingTypeUrl})
 	for pages.HasMorePages() {
 		page, err := pages.NextPage(ctx)
+		if err == nil {
+			err = decodeKeys(page)
+		}
 		if err != nil {
 			return nil, p.wrapError("list", "", err)
 		}
@@ -160,6 +166,32 @@ func (p *prefix) listObjects(ctx context.Context, delimiter *string) (entries []
 	}
 	slices.SortFunc(entries, func(first, second fs.FileInfo) int { return cmp.Compare(first.Name(), second.Name()) })
 	return entries, nil
+}
+
+// decodeKeys decodes the keys and prefixes of page in place, unless the server has ignored the requested encoding.
+func decodeKeys(page *s3.ListObjectsV2Output) error {
+	if page.EncodingType != types.EncodingTypeUrl {
+		return nil
+	}
+	var keys []*string
+	for _, common := range page.CommonPrefixes {
+		keys = append(keys, common.Prefix)
+	}
+	for _, object := range page.Contents {
+		keys = append(keys, object.Key)
+	}
+	for _, key := range keys {
+		if key == nil {
+			continue
+		}
+		// S3 encodes a space as "+".
+		decoded, err := url.QueryUnescape(*key)
+		if err != nil {
+			return fmt.Errorf("decode the key %q: %w", *key, err)
+		}
+		*key = decoded
+	}
+	return nil
 }
 
 // objectInfo is the fs.FileInfo of an object or a prefix.
