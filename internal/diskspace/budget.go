@@ -86,8 +86,8 @@ type Budget struct {
 	closed chan struct{}
 
 	availableBytes, capacityBytes, headroomBytes, largestFileBytes atomic.Int64
-	// These are the last arguments of ReserveForFlushes and ReserveForBacklog.
-	flushBytes, backlogBytes atomic.Int64
+	// These are the last arguments of ReserveForFlushes, ReserveForBacklog and ReserveForAppends.
+	flushBytes, backlogBytes, appendBytes atomic.Int64
 	// unmeasuredBytes have been written since availableBytes was read.
 	unmeasuredBytes atomic.Int64
 	// totalsByPath is replaced by each walk of the directory.
@@ -150,6 +150,16 @@ func (b *Budget) ReserveForFlushes(byteCount int64) { b.flushBytes.Store(byteCou
 // ReserveForBacklog is ReserveForFlushes for the output of accepted writes.
 func (b *Budget) ReserveForBacklog(byteCount int64) { b.backlogBytes.Store(byteCount) }
 
+// ReserveForAppends withholds byteCount from the priority Reclamation and from relocations, in place
+// of the last call's. It is the size of the accepted entries that the Raft log has yet to write.
+func (b *Budget) ReserveForAppends(byteCount int64) { b.appendBytes.Store(byteCount) }
+
+// HasRelocationSpace reports whether a log can copy byteCount in order to release a segment. That
+// may take half of the space for votes, since a log that has stopped appending frees space in no other way.
+func (b *Budget) HasRelocationSpace(byteCount int64) bool {
+	return b == nil || b.GetSpareBytes(Replication)+replicationFloorBytes/2-b.appendBytes.Load() >= byteCount
+}
+
 // GetHeadroomBytes returns the space that the node needs to free space by itself.
 func (b *Budget) GetHeadroomBytes() int64 { return b.headroomBytes.Load() }
 
@@ -172,7 +182,8 @@ func (b *Budget) GetSpareBytes(priority Priority) int64 {
 	reserveBytes := b.GetReserveBytes()
 	floorBytes := [...]int64{
 		Rebalance: reserveBytes * 3 / 2, ClientWrite: reserveBytes, Background: reserveBytes / 2,
-		Deletion: deletionFloorBytes + b.largestFileBytes.Load(), Reclamation: reclamationFloorBytes, Replication: replicationFloorBytes,
+		Deletion: deletionFloorBytes + b.largestFileBytes.Load(), Reclamation: reclamationFloorBytes + b.appendBytes.Load(),
+		Replication: replicationFloorBytes + b.unmeasuredBytes.Load(),
 	}
 	spareBytes := b.GetAvailableBytes() - floorBytes[priority]
 	if priority <= ClientWrite && b.shortages.Load() != 0 {
@@ -213,7 +224,8 @@ func (b *Budget) refreshAvailable() { b.adjustBallast(unallocatedBytes) }
 func (b *Budget) adjustBallast(minFreeBytes int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	writtenBytes := b.unmeasuredBytes.Swap(0)
+	writtenBytes := b.unmeasuredBytes.Load()
+	defer b.unmeasuredBytes.Add(-writtenBytes)
 	usage, err := b.fs.GetDiskUsage(b.directory)
 	isUnsupported := errors.Is(err, vfs.ErrUnsupported) || errors.Is(err, errors.ErrUnsupported) || (err == nil && usage.TotalBytes == 0)
 	b.setShortage(unknownFreeSpace, err != nil && !isUnsupported, "error", err)

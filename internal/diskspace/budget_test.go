@@ -176,3 +176,16 @@ func TestWriteWaitsForSpaceAndContinuesWhereItStopped(t *testing.T) {
 		require.ErrorIs(t, <-results, syscall.ENOSPC)
 	})
 }
+
+// Failure: unmeasured writes, or a flush or relocation beside accepted appends, take the space for votes.
+func TestPendingAppendsAndUnmeasuredWritesAreNotSpare(t *testing.T) {
+	runWithBudget(t, 20<<20, func(t *testing.T, budget *Budget, _ *limiteddisk.Disk) {
+		writeFile(t, budget, "/segment", stepBytes/2)
+		require.EqualValues(t, 20<<20-stepBytes/2-replicationFloorBytes, budget.GetSpareBytes(Replication))
+		require.NoError(t, budget.CheckSpace(Reclamation, 4<<20))
+		require.True(t, budget.HasRelocationSpace(4<<20))
+		budget.ReserveForAppends(16 << 20)
+		require.ErrorIs(t, budget.CheckSpace(Reclamation, 4<<20), ErrNoSpace)
+		require.False(t, budget.HasRelocationSpace(4<<20))
+	})
+}

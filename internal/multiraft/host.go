@@ -74,6 +74,8 @@ type LogSpace interface {
 	// HasLogSpace reports whether the log can store byteCount more. Otherwise an append is dropped
 	// like a lost message, since a write that waits for space would also block votes and removals.
 	HasLogSpace(byteCount int64) bool
+	// ReserveLogSpace keeps other files from taking byteCount, in place of the last call's.
+	ReserveLogSpace(byteCount int64)
 	// GetMaxRetentionBytes returns an upper bound on Config.LogRetentionBytes.
 	GetMaxRetentionBytes() int64
 }
@@ -155,6 +157,9 @@ type Host struct {
 	writeHold          *writeHold
 	prober             *probe.Prober
 	isProbeRoundQueued bool
+	// queuedEntryBytes is the size of the entries whose log writes have not ended, and
+	// receivedEntryBytes that of the appends of this iteration, which have no log write yet.
+	queuedEntryBytes, receivedEntryBytes int64
 	// ignoreTimes has, by node ID, when ForceElections last began to ignore that node.
 	ignoreTimes map[uint64]time.Time
 	// isTruncationDue is set while a log may be longer than the retention.
@@ -236,6 +241,7 @@ func (h *Host) runEventLoop() {
 		}
 		clear(h.readyGroups)
 		h.readyGroups = h.readyGroups[:0]
+		h.reserveLogSpace()
 		if h.writeHold.isStarting = false; !h.writeHold.isHolding() {
 			h.flushWrites(isTick)
 		}

@@ -1,16 +1,23 @@
 package multiraft
 
 import (
+	"fmt"
+	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // fixedLogSpace implements LogSpace.
 type fixedLogSpace struct{ spareBytes, maxRetentionBytes int64 }
 
 func (s fixedLogSpace) HasLogSpace(byteCount int64) bool { return byteCount <= s.spareBytes }
+func (s fixedLogSpace) ReserveLogSpace(int64)            {}
 func (s fixedLogSpace) GetMaxRetentionBytes() int64      { return s.maxRetentionBytes }
 
 func (c *testCluster) setLogSpace(nodeID uint64, space LogSpace) {
@@ -45,6 +52,60 @@ func TestFollowerWithoutLogSpaceLagsAndCatchesUpWithSpace(t *testing.T) {
 		c.commitLargeCommands(1)
 		require.Equal(t, c.groups[1].GetLastPosition(), c.groups[2].GetLastPosition())
 	})
+}
+
+// recordingLogSpace records the last argument of ReserveLogSpace.
+type recordingLogSpace struct {
+	fixedLogSpace
+	reservedBytes atomic.Int64
+}
+
+func (s *recordingLogSpace) ReserveLogSpace(byteCount int64) { s.reservedBytes.Store(byteCount) }
+
+// Failure: each append is compared with the free space alone, so together they take the space for votes.
+func TestUnwrittenAppendsCountAgainstLogSpace(t *testing.T) {
+	for _, isOneIteration := range []bool{false, true} {
+		t.Run(fmt.Sprint("isOneIteration=", isOneIteration), func(t *testing.T) {
+			runInCluster(t, func(t *testing.T, c *testCluster) {
+				host, space := c.hosts[2], &recordingLogSpace{fixedLogSpace: fixedLogSpace{spareBytes: 5 * largeCommandBytes / 2, maxRetentionBytes: 1 << 30}}
+				c.setLogSpace(2, space)
+				var appends []*pb.RaftMessage
+				c.setFilter(func(e envelope) bool {
+					if e.toNodeID == 2 && len(e.Entries) > 0 {
+						appends = append(appends, e.CloneVT())
+					}
+					return e.toNodeID == 2
+				})
+				lastIndex := c.groups[2].GetLastPosition().Index
+				for range 6 {
+					require.NoError(t, c.groups[1].Propose(c.term, make([]byte, largeCommandBytes), nil))
+					synctest.Wait()
+				}
+				c.setFilter(func(e envelope) bool { return e.involvesNode(2) })
+				require.Len(t, appends, 6)
+
+				// The log writer blocks until the test receives this result.
+				result := make(chan error)
+				host.writes.Push(logWrite{result: result})
+				synctest.Wait()
+				batchSize := map[bool]int{false: 1, true: len(appends)}[isOneIteration]
+				for batch := range slices.Chunk(appends, batchSize) {
+					host.runOnEventLoop(func() {
+						for _, message := range batch {
+							host.receiveMessage(1, message)
+						}
+					})
+					synctest.Wait()
+				}
+				reservedBytes := space.reservedBytes.Load()
+				require.NoError(t, <-result)
+				advanceClock(tickInterval)
+				require.Equal(t, lastIndex+2, c.groups[2].GetLastPosition().Index)
+				require.InDelta(t, 2*largeCommandBytes, reservedBytes, 1<<10)
+				require.Zero(t, space.reservedBytes.Load())
+			})
+		})
+	}
 }
 
 // Failure: the entries that node 3 lacks stay in the log, and take the space for deletions.

@@ -16,11 +16,20 @@ type logWrite struct {
 	// OnDone runs on the event loop, unless group has stopped.
 	group  *Group
 	result chan<- error
+	// entryBytes is the write's part of Host.queuedEntryBytes.
+	entryBytes int64
 }
 
 // writeLog queues a write from the event loop.
 func (g *Group) writeLog(write replica.LogWrite) {
-	g.host.pendingWrites = append(g.host.pendingWrites, logWrite{LogWrite: write, group: g})
+	queued := logWrite{LogWrite: write, group: g}
+	if write.Update != nil {
+		for _, entry := range write.Update.Entries {
+			queued.entryBytes += int64(len(entry.Data) + transport.EntryOverheadBytes)
+		}
+	}
+	g.host.queuedEntryBytes += queued.entryBytes
+	g.host.pendingWrites = append(g.host.pendingWrites, queued)
 }
 
 // isAwaited is false for a write that only advances a commit index.
@@ -69,9 +78,7 @@ func (h *Host) runLogWriter() {
 			if write.Update != nil {
 				updates = append(updates, *write.Update)
 				mustMarkTail = mustMarkTail || write.MustMarkTail
-				for _, entry := range write.Update.Entries {
-					bytesSinceCheckpoint += int64(len(entry.Data) + transport.EntryOverheadBytes)
-				}
+				bytesSinceCheckpoint += write.entryBytes
 			}
 		}
 		if err == nil && (len(updates) > 0 || mustSync) {
@@ -121,7 +128,7 @@ func (h *Host) completeWrites(writes []logWrite, err error) {
 		if write.result != nil {
 			write.result <- err
 		}
-		if write.OnDone != nil && err == nil {
+		if (write.OnDone != nil || write.entryBytes > 0) && err == nil {
 			completed = append(completed, write)
 		}
 	}
@@ -130,7 +137,7 @@ func (h *Host) completeWrites(writes []logWrite, err error) {
 	}
 	h.events.Push(func() {
 		for _, write := range completed {
-			if !write.group.isStopped {
+			if h.queuedEntryBytes -= write.entryBytes; write.OnDone != nil && !write.group.isStopped {
 				write.OnDone()
 			}
 		}

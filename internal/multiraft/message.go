@@ -11,14 +11,28 @@ import (
 // newTermBytes covers the vote and the first entry of a term.
 const newTermBytes = 1 << 10
 
-func (h *Host) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
-	if space := h.config.LogSpace; space != nil && len(message.Entries) > 0 && !space.HasLogSpace(int64(transport.EstimateMessageBytes(message))) {
-		if group := h.groups[message.GroupId]; group != nil && group.id.Replica == message.To {
-			group.replica.RecordDroppedAppend(message, space.HasLogSpace(newTermBytes))
-		}
-		return
+// hasLogSpace reports whether the log can store byteCount after the entries that it has yet to write.
+func (h *Host) hasLogSpace(byteCount int64) bool {
+	return h.config.LogSpace == nil || h.config.LogSpace.HasLogSpace(h.queuedEntryBytes+h.receivedEntryBytes+byteCount)
+}
+
+// reserveLogSpace runs once each received append has its log write.
+func (h *Host) reserveLogSpace() {
+	if h.receivedEntryBytes = 0; h.config.LogSpace != nil {
+		h.config.LogSpace.ReserveLogSpace(h.queuedEntryBytes)
 	}
+}
+
+func (h *Host) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
 	if len(message.Entries) > 0 {
+		byteCount := int64(transport.EstimateMessageBytes(message))
+		if !h.hasLogSpace(byteCount) {
+			if group := h.groups[message.GroupId]; group != nil && group.id.Replica == message.To {
+				group.replica.RecordDroppedAppend(message, h.hasLogSpace(newTermBytes))
+			}
+			return
+		}
+		h.receivedEntryBytes += byteCount
 		h.writeHold.recordReceivedEntries(fromNodeID)
 	}
 	if message.Probe.GetIsReply() {

@@ -88,6 +88,8 @@ func (s logSpace) HasLogSpace(byteCount int64) bool {
 	return s.disk.GetSpareBytes(diskspace.Replication) >= byteCount
 }
 
+func (s logSpace) ReserveLogSpace(byteCount int64) { s.disk.ReserveForAppends(byteCount) }
+
 func (s logSpace) GetMaxRetentionBytes() int64 {
 	usableBytes := s.disk.GetFileTotals(logDirectoryName).ByteCount + s.disk.GetSpareBytes(diskspace.Deletion)
 	return max(usableBytes/retentionSpaceDivisor, minRetentionBytes)

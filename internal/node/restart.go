@@ -55,7 +55,7 @@ func (n *Node) HasRaftLog() bool {
 // OpenLog opens a log in the data directory, whose tail RestartRecord then tracks.
 func (n *Node) OpenLog(kind restart.LogKind, path string) (*raftlog.Log, error) {
 	recordTail, isChecked := n.RestartRecord.TrackLog(kind), false
-	return raftlog.Open(n.FS, path, raftlog.WithTailRecorder(func(tail raftlog.Tail) error {
+	return raftlog.Open(n.FS, path, raftlog.WithRelocationCheck(n.Disk.HasRelocationSpace), raftlog.WithTailRecorder(func(tail raftlog.Tail) error {
 		if !isChecked {
 			isChecked = true
 			// The evidence must be durable before the record replaces the tail.

@@ -51,6 +51,8 @@ type Log struct {
 	spareSegments []uint32     // files below the first segment, kept for reuse
 	buffer        []byte
 	pendingRanges map[ID]indexRange
+	// hasRelocationSpace may be nil.
+	hasRelocationSpace func(byteCount int64) bool
 }
 
 // Open recovers the log in directory, or creates an empty one, and locks the
@@ -66,6 +68,12 @@ func Open(fs vfs.FS, directory string, options ...Option) (*Log, error) {
 
 // An Option configures a Log before Open recovers it.
 type Option func(*Log)
+
+// WithRelocationCheck postpones each copy of byteCount from an old segment for which hasSpace
+// returns false. A copy that waits for disk space would block all later writes.
+func WithRelocationCheck(hasSpace func(byteCount int64) bool) Option {
+	return func(l *Log) { l.hasRelocationSpace = hasSpace }
+}
 
 func openWithLimits(fs vfs.FS, directory string, limits limits, options ...Option) (*Log, error) {
 	l := &Log{

@@ -33,7 +33,7 @@ func (l *Log) reclaimSegments() error {
 		if liveBytes == 0 {
 			continue
 		}
-		if budgetBytes <= 0 || !l.isWorthRelocating(l.segments[count:]) {
+		if budgetBytes <= 0 || !l.isWorthRelocating(l.segments[count:]) || (l.hasRelocationSpace != nil && !l.hasRelocationSpace(liveBytes)) {
 			break
 		}
 		budgetBytes -= liveBytes

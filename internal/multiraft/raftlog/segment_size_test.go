@@ -50,3 +50,23 @@ func TestZerosAfterTheTailFollowTheSmallRecordsSinceALargeOne(t *testing.T) {
 	}
 	require.Greater(t, maxZeroCount, int64(64<<10))
 }
+
+// Failure: the copy of the idle entry waits for disk space, and blocks every later write.
+func TestRelocationWaitsForSpaceWithoutBlockingWrites(t *testing.T) {
+	hasSpace, idleID, data := false, ID{Group: 2}, strings.Repeat("b", 100)
+	l, err := openWithLimits(vfs.NewMem(), testDirectory, testLimits, WithRelocationCheck(func(int64) bool { return hasSpace }))
+	require.NoError(t, err)
+	defer l.Close()
+	require.NoError(t, l.Write(newAppend(idleID, 1, "idle"), true))
+	firstNumber, updates := l.getLastSegment().number, newAppend(testID, 1, data)
+	updates[0].Remove = true
+	for len(l.segments) <= 2*slackSegments && l.segments[0].number <= firstNumber {
+		require.NoError(t, l.Write(updates, true))
+	}
+	require.Equal(t, firstNumber, l.segments[0].number)
+
+	hasSpace = true
+	require.NoError(t, l.Write(updates, true))
+	require.Greater(t, l.segments[0].number, firstNumber)
+	require.Equal(t, []string{"idle"}, readData(t, l, idleID))
+}
