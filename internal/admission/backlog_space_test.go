@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/diskspace"
+	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/limiteddisk"
 )
 
@@ -37,14 +39,57 @@ func TestFullDiskAdmitsIndexingDownToTheHeadroom(t *testing.T) {
 	}
 }
 
-func TestBacklogReservationFollowsPeakAndOutlastsItsGrowthLimit(t *testing.T) {
+func TestBacklogReservationShrinksOnlyWithFileGrowthOrEndOfBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var reservation backlogReservation
-		require.EqualValues(t, 100, reservation.updateBytes(500, 100))
-		require.EqualValues(t, 100, reservation.updateBytes(0, 100))
-		time.Sleep(backlogReservationPeriod)
-		require.EqualValues(t, 100, reservation.updateBytes(500, 10))
-		time.Sleep(backlogReservationPeriod)
-		require.Zero(t, reservation.updateBytes(0, 100))
+		require.EqualValues(t, 100, reservation.updateBytes(true, 100, 1000))
+		require.EqualValues(t, 100, reservation.updateBytes(false, 0, 1000))
+		time.Sleep(time.Hour)
+		require.EqualValues(t, 100, reservation.updateBytes(true, 10, 1000))
+		require.EqualValues(t, 40, reservation.updateBytes(true, 10, 1060))
+		require.EqualValues(t, 10, reservation.updateBytes(true, 10, 2000))
+		require.EqualValues(t, 100, reservation.updateBytes(true, 10, 1000), "a compaction has deleted its input")
+		require.EqualValues(t, 100, reservation.updateBytes(false, 0, 1000))
+		time.Sleep(backlogReleaseDelay)
+		require.Zero(t, reservation.updateBytes(false, 0, 1000))
+	})
+}
+
+// The store sees its own files and the free space, which the two other stores use at the same rate.
+// Failure: each store keeps the half reserve of the empty disk, and together they take all free space.
+func TestBacklogReservationsLeaveSharedDiskFreeSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const diskBytes, fileBytes, storeCount = 3 << 30, 16 << 20, 3
+		directory, disk := t.TempDir(), limiteddisk.New(t, diskBytes)
+		engineDirectory := filepath.Join(directory, diskspace.EngineDirectoryName)
+		require.NoError(t, os.Mkdir(engineDirectory, 0o700))
+		c := newTestController(0)
+		c.Disk = diskspace.NewBudget(disk.WrapFS(vfs.Default), directory, diskspace.StoreHeadroomBytes, slog.New(slog.DiscardHandler))
+		go c.Disk.Run(t.Context())
+		for index := range int64(32) {
+			path := filepath.Join(engineDirectory, fmt.Sprint(index))
+			require.NoError(t, os.WriteFile(path, nil, 0o600))
+			require.NoError(t, os.Truncate(path, fileBytes))
+			time.Sleep(3 * time.Second)
+			c.SetDiskQuota(&pb.DiskQuota{BacklogBytes: diskBytes})
+			time.Sleep(3 * time.Second)
+			freeBytes := diskBytes - storeCount*((index+1)*fileBytes+disk.GetBallastBytes())
+			require.Greater(t, freeBytes, int64(diskBytes/8), "after %d files", index+1)
+			disk.SetFreeBytes(freeBytes)
+		}
+	})
+}
+
+// Admission accepts this backlog. Failure: the space beyond the limit is not preallocated.
+func TestReservationCoversAcceptedBacklog(t *testing.T) {
+	t.Parallel()
+	const diskBytes, backlogBytes = 3 << 30, 1 << 30
+	c, fs := newTestController(0), limiteddisk.New(t, diskBytes).WrapFS(vfs.Default)
+	c.Disk = diskspace.NewBudget(fs, t.TempDir(), diskspace.StoreHeadroomBytes, slog.New(slog.DiscardHandler))
+	require.Greater(t, c.getLocalSpareBytes(Normal), int64(backlogBytes))
+	c.SetDiskQuota(&pb.DiskQuota{BacklogBytes: backlogBytes})
+	require.GreaterOrEqual(t, c.Disk.GetBacklogBytes(), c.Disk.GetReserveBytes()/2)
+	knownbug.ExpectFailure(t, "backlog-stalls-on-externally-filled-disk", func(t require.TestingT) {
+		require.GreaterOrEqual(t, c.Disk.GetBacklogBytes(), int64(backlogBytes))
 	})
 }

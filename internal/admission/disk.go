@@ -106,8 +106,7 @@ func (c *Controller) CanLead() bool {
 // SetDiskQuota takes the quota of a heartbeat response, which is nil if the coordinators have none yet.
 func (c *Controller) SetDiskQuota(quota *pb.DiskQuota) {
 	if quota != nil {
-		c.diskQuota.Store(quota)
-		c.Disk.ReserveForBacklog(c.backlogReservation.updateBytes(quota.BacklogBytes, c.Disk.GetReserveBytes()/2))
+		c.reserveBacklogSpace(quota.BacklogBytes, c.diskQuota.Swap(quota) == nil)
 	}
 	c.diskReservations.expireReleased()
 }

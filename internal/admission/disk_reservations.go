@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/timing"
 )
 
@@ -17,8 +18,12 @@ const (
 	indexingFactor = 8
 	// minBacklogRowBytes is also the size of a row that another leader has admitted.
 	minBacklogRowBytes = 256
-	// backlogReservationPeriod is how long the space for a backlog stays preallocated after its peak.
-	backlogReservationPeriod = 30 * time.Second
+	// backlogReleaseDelay is how long the quotas show no backlog before its space is released. It
+	// covers the time until a new leader has counted its rows.
+	backlogReleaseDelay = 10 * time.Second
+	// backlogSpaceDivisor gives the share of the space above the headroom up to which the reservation
+	// for a backlog grows. Three stores on one disk leave at least two fifths of it free.
+	backlogSpaceDivisor = 5
 )
 
 // diskReservations is the disk space of the writes that the last quota does not reflect. All
@@ -58,20 +63,40 @@ func (b backlog) estimateOutputBytes() int64 {
 	return indexingFactor * max(b.byteCount, b.rowCount*minBacklogRowBytes)
 }
 
-// backlogReservation is the preallocated space for the runs of accepted rows. It follows the peak of
-// their estimate, so that the ballast does not change with each heartbeat. It belongs to the caller of SetDiskQuota.
+// backlogReservation is the preallocated space for the runs of accepted rows. A lower estimate does
+// not reduce it, since a new leader does not know the sizes of its rows. Nor does less free space,
+// which another program may have taken. Only the growth of the store's files does, and the end of
+// the backlog. It belongs to the caller of SetDiskQuota.
 type backlogReservation struct {
-	byteCount int64
-	peakTime  time.Time
+	// peakBytes is the largest reservation, and peakTotalBytes the largest sum of one and the store's files.
+	peakBytes, peakTotalBytes int64
+	// emptyTime is that of the first of the latest updates without a backlog, or zero.
+	emptyTime time.Time
 }
 
-// updateBytes returns the new size. growthLimitBytes does not lower it, since that limit falls
-// when another program fills the disk.
-func (r *backlogReservation) updateBytes(estimatedBytes, growthLimitBytes int64) int64 {
-	if byteCount := min(estimatedBytes, max(growthLimitBytes, r.byteCount)); byteCount >= r.byteCount || time.Since(r.peakTime) >= backlogReservationPeriod {
-		r.byteCount, r.peakTime = byteCount, time.Now()
+// updateBytes returns the new size, which is at least minBytes. fileBytes is the size of the store's files.
+func (r *backlogReservation) updateBytes(hasBacklog bool, minBytes, fileBytes int64) int64 {
+	switch {
+	case hasBacklog:
+		r.emptyTime = time.Time{}
+	case r.emptyTime.IsZero():
+		r.emptyTime = time.Now()
+	case time.Since(r.emptyTime) >= backlogReleaseDelay:
+		r.peakBytes, r.peakTotalBytes = 0, 0
 	}
-	return r.byteCount
+	r.peakBytes, r.peakTotalBytes = max(r.peakBytes, minBytes), max(r.peakTotalBytes, fileBytes+minBytes)
+	return min(r.peakBytes, r.peakTotalBytes-fileBytes)
+}
+
+// reserveBacklogSpace takes pb.DiskQuota.BacklogBytes.
+func (c *Controller) reserveBacklogSpace(estimatedBytes int64, isFirstQuota bool) {
+	growthLimitBytes := min(c.Disk.GetReserveBytes()/2, (c.Disk.GetAvailableBytes()-c.Disk.GetHeadroomBytes())/backlogSpaceDivisor)
+	minBytes := max(min(estimatedBytes, growthLimitBytes), 0)
+	if isFirstQuota {
+		minBytes = max(minBytes, c.Disk.GetBacklogBytes())
+	}
+	fileBytes := c.Disk.GetFileTotals(diskspace.LogDirectoryName).ByteCount + c.Disk.GetFileTotals(diskspace.EngineDirectoryName).ByteCount
+	c.Disk.ReserveForBacklog(c.backlogReservation.updateBytes(estimatedBytes > 0, minBytes, fileBytes))
 }
 
 // estimateBacklogBytes returns pb.DiskStatus.BacklogBytes. The recent writes stand for those that

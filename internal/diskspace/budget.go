@@ -110,6 +110,12 @@ func newBudget(fs vfs.FS, directory string, baseHeadroomBytes int64, logger *slo
 	b := &Budget{fs: fs, directory: directory, baseHeadroomBytes: baseHeadroomBytes, logger: logger, countFreeInodes: countFreeInodes, closed: make(chan struct{})}
 	b.inodes = spareInodes{fs: fs, directory: fs.PathJoin(directory, spareInodeDirectoryName)}
 	b.ballast = ballast{fs: fs, path: fs.PathJoin(directory, ballastFileName), logger: logger}
+	if baseHeadroomBytes == StoreHeadroomBytes {
+		// Only the size of the ballast records what the store's previous run has reserved for the backlog.
+		b.measureFiles()
+		b.ballast.measureAllocation()
+		b.backlogBytes.Store(max(b.ballast.allocatedBytes-b.headroomBytes.Load(), 0))
+	}
 	b.measureCapacity()
 	return b
 }
@@ -149,6 +155,10 @@ func (b *Budget) ReserveForFlushes(byteCount int64) { b.flushBytes.Store(byteCou
 
 // ReserveForBacklog is ReserveForFlushes for the output of accepted writes.
 func (b *Budget) ReserveForBacklog(byteCount int64) { b.backlogBytes.Store(byteCount) }
+
+// GetBacklogBytes returns the last argument of ReserveForBacklog, and before that, what the
+// existing ballast had above the headroom.
+func (b *Budget) GetBacklogBytes() int64 { return b.backlogBytes.Load() }
 
 // ReserveForAppends withholds byteCount from the priority Reclamation and from relocations, in place
 // of the last call's. It is the size of the accepted entries that the Raft log has yet to write.
@@ -239,12 +249,13 @@ func (b *Budget) adjustBallast(minFreeBytes int64) {
 		b.availableBytes.Store(max(b.GetAvailableBytes()-writtenBytes, b.ballast.allocatedBytes))
 		return
 	}
-	availableBytes, headroomBytes := int64(min(usage.AvailBytes, unknownBytes))+b.ballast.allocatedBytes, b.headroomBytes.Load()+b.flushBytes.Load()+b.backlogBytes.Load()
+	availableBytes, headroomBytes := int64(min(usage.AvailBytes, unknownBytes))+b.ballast.allocatedBytes, b.headroomBytes.Load()+b.flushBytes.Load()
+	ballastBytes := headroomBytes + b.backlogBytes.Load()
 	b.availableBytes.Store(availableBytes)
-	if targetBytes := min(headroomBytes, availableBytes-minFreeBytes); targetBytes >= b.ballast.allocatedBytes+stepBytes {
+	if targetBytes := min(ballastBytes, availableBytes-minFreeBytes); targetBytes >= b.ballast.allocatedBytes+stepBytes {
 		err = b.ballast.growTo(targetBytes)
-	} else if b.ballast.allocatedBytes > headroomBytes*5/4 {
-		b.ballast.shrinkTo(headroomBytes)
+	} else if b.ballast.allocatedBytes > ballastBytes+headroomBytes/4 {
+		b.ballast.shrinkTo(ballastBytes)
 	}
 	// The free space omits a user's quota. A write that exceeds it shrinks the ballast, which then cannot grow.
 	b.setShortage(exceededQuota, errors.Is(err, syscall.EDQUOT), "error", err)
@@ -261,12 +272,18 @@ func (b *Budget) releaseHeadroom(byteCount int64) bool {
 	return b.ballast.allocatedBytes < previousBytes
 }
 
-func (b *Budget) measureCapacity() {
+// measureFiles walks the directory, and updates the headroom.
+func (b *Budget) measureFiles() FileTotals {
 	totalsByPath := map[string]FileTotals{}
 	totals := measureEntries(b.fs, b.directory, []string{LogDirectoryName, EngineDirectoryName}, totalsByPath)
 	b.totalsByPath.Store(&totalsByPath)
 	b.largestFileBytes.Store(totals.largestFileBytes / stepBytes * stepBytes)
 	b.headroomBytes.Store(b.baseHeadroomBytes + b.largestFileBytes.Load() + min(totals.ByteCount/fileHeadroomDivisor/stepBytes*stepBytes, maxFileHeadroomBytes))
+	return totals
+}
+
+func (b *Budget) measureCapacity() {
+	totals := b.measureFiles()
 	b.refreshAvailable()
 	// Rounding up restores the blocks of the directories and the small files.
 	b.capacityBytes.Store((b.GetAvailableBytes() + totals.ByteCount + stepBytes - 1) / stepBytes * stepBytes)

@@ -59,6 +59,6 @@ A voter that cannot apply a split has no replica of the new shard, and so could 
 
 ## Writes in that state
 
-**No fix exists.** A confirmed write must survive the loss of any one disk, so it needs two. One store is down, and the follower must first store its lag, which can exceed any headroom. So writes and deletions get 429, with the store's name and the remedy, and resume with space or with the stopped store. The three tests that expected a commit now assert that nothing commits, that reads continue, and that commits resume.
+**No fix exists.** A confirmed write must survive the loss of any one disk, so it needs two. One store is down, and the follower must first store its lag, which can exceed any headroom. So writes and deletions get 429, with the store's name and the remedy, and resume with space or with the stopped store. Two tests that expected a commit now assert that nothing commits, that reads continue, and that commits resume. [A follower that has caught up](bug-deletions-wait-for-full-follower.md) is an open case.
 
 **Still open:** `locks-wait-for-full-follower`. Only a commit decides a lock, so a backup or a fresh read of a locked row waits, as in a shard without a quorum. Default queries read below the locks. A shard that the full store has no replica of has no quorum at all. `TestLockedRowIsReadIfLagOfFullFollowerExceedsHeadroom` is expected to fail.

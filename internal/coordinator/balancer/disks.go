@@ -96,16 +96,20 @@ func computeDiskQuota(disks map[uint64]*pb.DiskStatus, shards []placement.Shard)
 }
 
 // computeBacklogShare returns pb.DiskQuota.BacklogBytes. It assumes that observers write evenly to all of disks.
+// It is positive while a shard has no leader to count its rows, so that the stores keep their reservations.
 func computeBacklogShare(disks map[uint64]*pb.DiskStatus, shards []placement.Shard) int64 {
 	var totalBytes int64
 	for _, disk := range disks {
 		totalBytes += disk.GetBacklogBytes()
 	}
-	var copyCount int
+	copyCount, minBytes := 0, int64(0)
 	for _, shard := range shards {
 		copyCount = max(copyCount, len(shard.Replicas))
+		if disk := disks[shard.Leader]; disk == nil || disk.IsOverheadUnknown {
+			minBytes = 1
+		}
 	}
-	return totalBytes * int64(min(copyCount, len(disks))) / int64(len(disks))
+	return max(totalBytes*int64(min(copyCount, len(disks)))/int64(len(disks)), minBytes)
 }
 
 // countLeadersPerDisk returns pb.DiskQuota.LeaderCount.

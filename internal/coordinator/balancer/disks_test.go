@@ -63,6 +63,14 @@ func TestDiskQuotaIsTheLeastSpaceOfAQuorum(t *testing.T) {
 	require.Equal(t, []int64{20, 200, 2}, []int64{quota.IndexingSpareBytes, quota.DeletionSpareBytes, quota.LeaderCount})
 }
 
+// Failure: the stores release the space of a backlog that no leader reports.
+func TestBacklogIsNotEmptyWhileShardHasNoLeader(t *testing.T) {
+	disks, replicas := map[uint64]*pb.DiskStatus{1: {}, 2: {IsOverheadUnknown: true}}, []placement.Replica{{Store: 1}, {Store: 2}}
+	for leaderID, expectedBytes := range map[uint64]int64{0: 1, 1: 0, 2: 1} {
+		require.Equal(t, expectedBytes, computeBacklogShare(disks, []placement.Shard{{Leader: leaderID, Replicas: replicas}}))
+	}
+}
+
 func TestStoreThatAloneRefusesDeletionsLosesItsLeaders(t *testing.T) {
 	b := &Balancer{stores: directory.NewTracker(nil, 0)}
 	var stores []placement.Store

@@ -98,18 +98,23 @@ func TestShardCommitsAfterAdmittedEntryExceedsHeadroomOfBothFollowers(t *testing
 	})
 }
 
-// waitForBacklogAfterFill accepts a backlog, and after fillDelay fills the disks. It returns
+// acceptBacklog commits rowCount rows of 128 KiB.
+func acceptBacklog(f *fixture.Fixture, firstIndex, rowCount int) {
+	for index := range rowCount {
+		f.SetCell(newNumberedKey(firstIndex+index).Row, fixture.NewIncompressibleValue(128<<10))
+	}
+}
+
+// waitForBacklogAfterFill accepts a backlog, calls beforeFill and fills the disks. It returns
 // the result of a wait on those disks, and requires that one succeeds with more space.
-func waitForBacklogAfterFill(f *fixture.Fixture, fillDelay time.Duration) (errorWhileFull error) {
+func waitForBacklogAfterFill(f *fixture.Fixture, beforeFill func()) (errorWhileFull error) {
 	disks, derived := attachMinimumDisks(f), []byte(fixture.NewIncompressibleValue(256<<10))
 	o := newWeakObserver(func(transaction client.ReadWriter, key client.Key) { transaction.Set(key, derived) })
 	o.ThrottlesWrites, o.MaxBatchRows = true, 1
 	require.NoError(f.T, observer.Register(f.Ctx, f.Client, o))
-	for index := range 8 {
-		f.SetCell(newNumberedKey(index).Row, string(derived[:128<<10]))
-	}
+	acceptBacklog(f, 0, 8)
+	beforeFill()
 	through := client.Timestamp(f.AllocateTimestamp())
-	time.Sleep(fillDelay)
 	setFreeBytes(disks, 0)
 	time.Sleep(5 * time.Second)
 	f.StartTask(func(ctx context.Context) { _ = observer.Run(ctx, f.Client, observer.Options{}, o) })
@@ -126,16 +131,58 @@ func TestBacklogIsProcessedAfterAnotherProgramFillsDisks(t *testing.T) {
 	for _, storeCount := range []int{1, 3} {
 		t.Run(fmt.Sprint("storeCount=", storeCount), func(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
-				require.NoError(t, waitForBacklogAfterFill(fixture.Start(t, clustertest.Options{StoreCount: storeCount}), 5*time.Second))
+				require.NoError(t, waitForBacklogAfterFill(fixture.Start(t, clustertest.Options{StoreCount: storeCount}), func() { time.Sleep(5 * time.Second) }))
 			})
 		})
 	}
 }
 
+// restartStores restarts each store once the ballasts have grown.
+func restartStores(f *fixture.Fixture) {
+	for _, node := range f.StoreNodes {
+		time.Sleep(5 * time.Second)
+		node.Stop()
+		node.Start()
+	}
+}
+
+// Failure: the new leader takes each row for a small one, and the ballast shrinks.
+func TestBacklogIsProcessedAfterRestartAndFillOfDisks(t *testing.T) {
+	for _, storeCount := range []int{1, 3} {
+		t.Run(fmt.Sprint("storeCount=", storeCount), func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := fixture.Start(t, clustertest.Options{StoreCount: storeCount})
+				require.NoError(t, waitForBacklogAfterFill(f, func() {
+					acceptBacklog(f, 8, 24)
+					restartStores(f)
+					time.Sleep(45 * time.Second)
+				}))
+			})
+		})
+	}
+}
+
+// Failure: the estimate omits the sizes of the rows from before the restart, so the ballast does not
+// grow for the later ones. Each part of the backlog is accepted by another run of the store.
+func TestBacklogThatGrowsAcrossRestartsIsProcessedAfterFillOfDisk(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{StoreCount: 1})
+		errorWhileFull := waitForBacklogAfterFill(f, func() {
+			for restartIndex := range 9 {
+				restartStores(f)
+				time.Sleep(5 * time.Second)
+				acceptBacklog(f, 8*(restartIndex+1), 8)
+			}
+			time.Sleep(5 * time.Second)
+		})
+		knownbug.ExpectFailure(t, "backlog-stalls-on-externally-filled-disk", func(t require.TestingT) { require.NoError(t, errorWhileFull) })
+	})
+}
+
 // Failure: the disk fills before a heartbeat has had the space for the backlog preallocated.
 func TestAcceptedBacklogIsProcessedAfterAnotherProgramFillsDisk(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		errorWhileFull := waitForBacklogAfterFill(fixture.Start(t, clustertest.Options{StoreCount: 1}), 0)
+		errorWhileFull := waitForBacklogAfterFill(fixture.Start(t, clustertest.Options{StoreCount: 1}), func() {})
 		requireRemedyUnlessNil(t, errorWhileFull)
 		knownbug.ExpectFailure(t, "backlog-stalls-on-externally-filled-disk", func(t require.TestingT) { require.NoError(t, errorWhileFull) })
 	})
@@ -164,8 +211,8 @@ func deleteWithRetries(f *fixture.Fixture, rows ...string) error {
 	}
 }
 
-// The follower catches up in its headroom, and then has no space for deletions, nor any garbage.
-func TestDeletionIsRejectedWithRemedyAfterFullFollowerCatchesUpWhileOtherIsDown(t *testing.T) {
+// Failure: the follower catches up in its headroom, and then has no space for deletions, nor any garbage.
+func TestDeletionCommitsAfterFullFollowerCatchesUpWhileOtherIsDown(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{Retention: 5 * time.Second})
 		disks := attachMinimumDisks(f)
@@ -179,13 +226,16 @@ func TestDeletionIsRejectedWithRemedyAfterFullFollowerCatchesUpWhileOtherIsDown(
 		require.NoError(t, commitSafePoint(f))
 		time.Sleep(20 * time.Second)
 		errorWhileFull := deleteWithRetries(f, fixture.LeftRow)
-		require.ErrorIs(t, errorWhileFull, client.ErrDiskFull)
-		require.ErrorContains(t, errorWhileFull, f.StoreNodes[1].Name)
-		require.ErrorContains(t, errorWhileFull, "add space, or start a stopped store")
-		require.Equal(t, "before", f.GetCell(fixture.LeftRow))
+		if errorWhileFull != nil {
+			require.ErrorIs(t, errorWhileFull, client.ErrDiskFull)
+			require.ErrorContains(t, errorWhileFull, f.StoreNodes[1].Name)
+			require.ErrorContains(t, errorWhileFull, "add space, or start a stopped store")
+			require.Equal(t, "before", f.GetCell(fixture.LeftRow))
+		}
 
 		f.StoreNodes[2].Start()
 		require.NoError(t, deleteWithRetries(f, fixture.LeftRow))
+		knownbug.ExpectFailure(t, "deletions-wait-for-full-follower", func(t require.TestingT) { require.NoError(t, errorWhileFull) })
 	})
 }
 
