@@ -30,6 +30,11 @@ func (h ReplicaHealth) CanCommit(shardID, nodeID uint64) bool {
 	return h.isRunning(nodeID) && !h.isStalled(shardID, nodeID)
 }
 
+// HasDiskSpace reports whether the store nodeID runs, stalled or not, and its disk is not full.
+func (h ReplicaHealth) HasDiskSpace(nodeID uint64) bool {
+	return h.isRunning(nodeID) && h[nodeID].Disk.GetLevel() <= DiskStatus_LOW
+}
+
 func (h ReplicaHealth) isRunning(nodeID uint64) bool {
 	return h[nodeID] != nil && h[nodeID].IsRunning()
 }

@@ -58,10 +58,9 @@ func CheckRequest(cluster *pb.ClusterStatus, request *pb.MaintenanceRequest) err
 		if losesQuorum(shard.Membership, canCommit) {
 			return fmt.Errorf("shard %d has no quorum without failure domain %q; %s", shard.Id, domain, advice)
 		}
-		acceptsWrites := func(nodeID uint64) bool {
-			return canCommit(nodeID) && health[nodeID].Disk.GetLevel() <= pb.DiskStatus_LOW
-		}
-		if shard.Membership.HasQuorum(acceptsWrites) && losesQuorum(shard.Membership, acceptsWrites) {
+		// The admission of writes counts the disk of a stalled store too.
+		acceptsWrites := func(nodeID uint64) bool { return canCommit(nodeID) && health.HasDiskSpace(nodeID) }
+		if shard.Membership.HasQuorum(health.HasDiskSpace) && losesQuorum(shard.Membership, acceptsWrites) {
 			return fmt.Errorf("shard %d has no quorum with disk space without failure domain %q; first add space to the stores that status lists as full", shard.Id, domain)
 		}
 	}

@@ -204,3 +204,18 @@ func TestLeaderWithoutCoordinatorsIsReplaced(t *testing.T) {
 		f.Workload.CommitTransactions(3)
 	})
 }
+
+// Failure: the window is approved, although the stalled store is needed for the admission of writes.
+func TestMaintenanceOfStalledZoneKeepsQuorumWithDiskSpace(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{})
+		full, lagging := f.StoreNodes[0], f.StoreNodes[1]
+		f.TransferLeader(fixture.LeftRow, f.StoreNodes[2])
+		defer f.WithholdEntries(fixture.FirstShardID, lagging)()
+		f.Workload.CommitTransactions(3)
+		full.Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 100 << 20, TotalBytes: 1 << 40})
+		time.Sleep(10 * time.Second)
+		require.Equal(t, []string{lagging.Name}, listStalledStores(readStatus(f)))
+		require.ErrorContains(t, requestMaintenance(f, lagging.Name), "no quorum with disk space")
+	})
+}
