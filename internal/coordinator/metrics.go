@@ -25,7 +25,7 @@ func (c *coordinator) publishMetrics() {
 // listRebuildWaits returns none unless the coordinator leads.
 func (c *coordinator) listRebuildWaits() (waits []*pb.RecoveryWait) {
 	if l, err := c.getLeader(); err == nil {
-		waits, _ = l.rebuilder.ListSurveyWaits()
+		waits, _ = l.rebuilder.ListWaits()
 	}
 	return waits
 }

@@ -117,15 +117,16 @@ func listUnknownStores(stores []*pb.StoreRecord, hasReplicas map[uint64]bool) (s
 	return statuses
 }
 
-// listStoreWaits returns those in the stores' recent heartbeats, which only the leader has.
+// listStoreWaits returns those of a rebuild and of the stores' recent heartbeats, which only the leader has.
 // During the survey of a rebuild, the stores wait for that.
 func (c *coordinator) listStoreWaits() (waits []*pb.RecoveryWait) {
 	l, err := c.getLeader()
 	if err != nil {
 		return nil
 	}
-	if surveyWaits, isRunning := l.rebuilder.ListSurveyWaits(); isRunning {
-		return surveyWaits
+	waits, isSurveying := l.rebuilder.ListWaits()
+	if isSurveying {
+		return waits
 	}
 	for nodeID, last := range l.stores.CopyHeartbeats() {
 		if len(last.RecoveryWaits) > 0 && l.stores.HasRecentHeartbeat(nodeID) {

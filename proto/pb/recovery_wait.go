@@ -22,10 +22,13 @@ const MissingOriginalCluster = "the stores of the original cluster"
 // MissingCoordinatorQuorum is RecoveryWait.MissingNode while empty nodes have the addresses of half or more of the voters.
 const MissingCoordinatorQuorum = "a majority of the coordinators"
 
+// MissingShardLeader is RecoveryWait.MissingNode while a rebuild has surveyed the stores, and a shard has no leader.
+const MissingShardLeader = "the leader of a shard"
+
 // DescribeRemedy tells an operator how to end a RecoveryWait, and when that is safe.
 func DescribeRemedy(missingNode, remedy string) string {
 	switch missingNode {
-	case MissingShardRecovery, MissingStoreAnswers, MissingUnnamedStores, MissingCurrentCoordinators, MissingOriginalCluster, MissingCoordinatorQuorum:
+	case MissingShardRecovery, MissingStoreAnswers, MissingUnnamedStores, MissingCurrentCoordinators, MissingOriginalCluster, MissingCoordinatorQuorum, MissingShardLeader:
 		return remedy
 	}
 	return fmt.Sprintf("start %s or, only if no data directory was restored from a copy, %s", missingNode, remedy)

@@ -29,6 +29,9 @@ const generationMargin = 1 << 20
 // the later ones of a former group of release v0.2.0, which had no timestamp limit.
 const rebuildMargin = uint64(10*time.Second/time.Millisecond) << pb.TimestampCounterBits
 
+const shardLeaderRemedy = "start all its stores; if they are lost, run cutwater recover-shards, and if they run on old copies or that finds nothing to do, " +
+	"first restart each (all stores, if in doubt) with a file LOST_WRITES.accepted in its data directory"
+
 var (
 	errRebuilding         = status.Error(codes.Unavailable, "the coordinators are rebuilding their state from the stores")
 	errTermEndedInRebuild = errors.New("the term ended during the rebuild")
@@ -56,6 +59,8 @@ type Rebuilder struct {
 	isComplete atomic.Bool
 	// surveyWaits is what the survey lacks, and nil unless that is running.
 	surveyWaits atomic.Pointer[[]*pb.RecoveryWait]
+	// isLeaderOverdue is set once the survey is complete, and a shard has had no leader for seconds.
+	isLeaderOverdue atomic.Bool
 	// surveyedStores has the survey's descriptions by node ID. The map is replaced, never modified.
 	surveyedStores atomic.Pointer[map[uint64]*pb.StoreDescription]
 	// exitMessagesByNodeID has the errors for the stores that have lost a split.
@@ -175,11 +180,12 @@ func (r *Rebuilder) Finish(advanceOracle func(timestamp uint64)) error {
 	for pollCount := 1; ; pollCount++ {
 		row, exists := r.findUnreportedRow()
 		if !exists {
+			r.isLeaderOverdue.Store(false)
 			break
 		}
 		if pollCount%pollsPerWarning == 0 {
-			r.term.Logger.Warn("rebuild is waiting for the leader of a shard; start all its stores; if they are lost, run cutwater recover-shards, and if they run on old copies or that finds nothing to do, "+
-				"first restart each (all stores, if in doubt) with a file LOST_WRITES.accepted in its data directory", "row", pb.FormatRowKey(row), "store_count", len(r.term.State.GetDirectory().GetStores()))
+			r.term.Logger.Warn("rebuild is waiting for the leader of a shard; "+shardLeaderRemedy, "row", pb.FormatRowKey(row), "store_count", len(r.term.State.GetDirectory().GetStores()))
+			r.isLeaderOverdue.Store(true)
 			r.refreshSurveyedStores()
 		}
 		if rpc.Sleep(r.term.Context, pollInterval) != nil {

@@ -57,12 +57,15 @@ func (r *Rebuilder) surveyStores() error {
 	}
 }
 
-// ListSurveyWaits returns what the survey lacks, and whether that is running.
-func (r *Rebuilder) ListSurveyWaits() (waits []*pb.RecoveryWait, isRunning bool) {
+// ListWaits returns what the rebuild lacks, and whether its survey is running.
+func (r *Rebuilder) ListWaits() (waits []*pb.RecoveryWait, isSurveying bool) {
 	if current := r.surveyWaits.Load(); current != nil {
 		return *current, true
 	}
-	return nil, false
+	if r.isLeaderOverdue.Load() {
+		waits = []*pb.RecoveryWait{{WaitingNode: r.config.NodeName, MissingNode: pb.MissingShardLeader, ReplicaCount: 1, Remedy: shardLeaderRemedy}}
+	}
+	return waits, false
 }
 
 // CheckSurveyIsComplete fails while surveyStores runs.
