@@ -34,6 +34,8 @@ type applyProgress struct {
 	lagDuration atomic.Int64
 	// uncommittedIndexes has a leader's last index at each tick, from the first that is not committed.
 	uncommittedIndexes []uint64
+	// uncommittedAge is the time.Duration that uncommittedIndexes spans.
+	uncommittedAge atomic.Int64
 	// commitDuration is the age of the oldest entry of the last commit.
 	commitDuration time.Duration
 }
@@ -73,6 +75,7 @@ func (h *Host) updateStalls() {
 	for _, g := range h.groups {
 		p, current := &g.progress, g.replica.GetProgress()
 		p.updateCommitDuration(current)
+		p.uncommittedAge.Store(int64(len(p.uncommittedIndexes)) * int64(tickInterval))
 		if current.AppliedIndex != p.previous.AppliedIndex || current.AppliedIndex >= current.CommitIndex {
 			p.stallDuration.Store(0)
 		} else if p.suspensionCount.Load() == 0 && (writeAge == 0 || writeAge > p.commitDuration) {
@@ -107,6 +110,11 @@ func (g *Group) GetHealthSample() health.ReplicaSample {
 // GetLogLagDuration returns health.ReplicaSample.LogLagDuration, which GetHealthSample omits.
 func (g *Group) GetLogLagDuration() time.Duration {
 	return time.Duration(g.progress.lagDuration.Load())
+}
+
+// IsCommitOverdue reports whether the replica leads, and has had an uncommitted entry for timing.StallTimeout.
+func (g *Group) IsCommitOverdue() bool {
+	return time.Duration(g.progress.uncommittedAge.Load()) >= timing.StallTimeout
 }
 
 // CheckLogWrite fails while a log write is overdue. It does not block.

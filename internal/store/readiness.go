@@ -48,6 +48,11 @@ func (h *heartbeater) checkServing() error {
 	if count := h.laggingReplicaCount.Load(); count > 0 {
 		return fmt.Errorf("%d of %d replicas are catching up with their leaders", count, len(replicas))
 	}
+	for _, r := range replicas {
+		if r.Group.IsCommitOverdue() {
+			return fmt.Errorf("the leader of shard %d cannot commit, because its quorum needs a stalled store", r.ID.Group)
+		}
+	}
 	return nil
 }
 

@@ -2,7 +2,6 @@ package leadership
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -44,17 +43,9 @@ func TestStatusNamesStalledCoordinator(t *testing.T) {
 func TestLeaderReportsStalledQuorumOfCoordinators(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{CoordinatorCount: 3})
-		for _, node := range f.CoordinatorNodes {
-			node.MonitorRoutes = http.NewServeMux()
-		}
-		faults := f.AttachDiskFaults(f.CoordinatorNodes) // It restarts them.
+		faults := attachMonitorsAndDiskFaults(f, f.CoordinatorNodes)
 		leader := f.FindLeader(fixture.CoordinatorGroupID, f.CoordinatorNodes)
 		followers := fixture.ExcludeNode(f.CoordinatorNodes, leader)
-		readRoute := func(path string) *httptest.ResponseRecorder {
-			response := httptest.NewRecorder()
-			leader.MonitorRoutes.ServeHTTP(response, httptest.NewRequestWithContext(f.Ctx, http.MethodGet, path, nil))
-			return response
-		}
 		requireHealth := func(canCommit bool) {
 			time.Sleep(15 * time.Second)
 			for range 20 {
@@ -64,8 +55,8 @@ func TestLeaderReportsStalledQuorumOfCoordinators(t *testing.T) {
 					require.Equal(t, "live", store.State)
 				}
 				require.Equal(t, canCommit, status.Shards[0].Available)
-				require.Equal(t, canCommit, readRoute("/readyz").Code == http.StatusOK)
-				require.Equal(t, canCommit, strings.Contains(readRoute("/metrics").Body.String(), "cutwater_cluster_leaderless_shards 0\n"))
+				require.Equal(t, canCommit, readMonitorRoute(f, leader, "/readyz").Code == http.StatusOK)
+				require.Equal(t, canCommit, strings.Contains(readMonitorRoute(f, leader, "/metrics").Body.String(), "cutwater_cluster_leaderless_shards 0\n"))
 			}
 		}
 		func() {
