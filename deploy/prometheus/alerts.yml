@@ -128,6 +128,15 @@ groups:
           summary: "{{ $labels.instance }} reaches {{ $labels.address }} only through a peer."
           runbook: docs/operations/alerts.md#cutwaterlinkcut
 
+      # Without a leader, CutwaterNoCoordinatorLeader fires instead.
+      - alert: CutwaterNodeIsolated
+        expr: cutwater_node_isolated == 1 and on (job) cutwater_coordinator_is_leader == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reaches no coordinator."
+          runbook: docs/operations/alerts.md#cutwaternodeisolated
+
       - alert: CutwaterStoreSlow
         expr: cutwater_store_slow == 1
         for: 5m

@@ -20,6 +20,22 @@ tests:
               summary: Prometheus cannot scrape a.
               runbook: docs/operations/alerts.md#cutwaternodedown
 
+  # No node counts as isolated while the coordinators have no leader.
+  - interval: 1m
+    input_series:
+      - {series: 'cutwater_node_isolated{job="cutwater", instance="a"}', values: 1x3}
+      - {series: 'cutwater_node_isolated{job="cutwater", instance="b"}', values: 0x3}
+      - {series: 'cutwater_coordinator_is_leader{job="cutwater", instance="b"}', values: 1 1 0 0}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: CutwaterNodeIsolated
+        exp_alerts:
+          - exp_labels: {severity: warning, job: cutwater, instance: a}
+            exp_annotations:
+              summary: a reaches no coordinator.
+              runbook: docs/operations/alerts.md#cutwaternodeisolated
+      - {eval_time: 3m, alertname: CutwaterNodeIsolated}
+
   # A node that is down has alerts of its own.
   - interval: 1m
     input_series:

@@ -3,6 +3,8 @@ package tunnel_test
 import (
 	"context"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -128,5 +130,29 @@ func TestHealthyClusterProbesNoLink(t *testing.T) {
 			time.Sleep(20 * time.Second)
 		}
 		require.Zero(t, dialCount.Load())
+	})
+}
+
+func TestMetricsReportNodeThatReachesNoCoordinator(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		network := &memnet.Network{}
+		cluster := clustertest.Start(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 3, Network: network})
+		node := cluster.StoreNodes[0]
+		node.Stop()
+		node.MonitorRoutes = http.NewServeMux()
+		node.Start()
+		requireIsolation := func(expectedValue string) {
+			time.Sleep(4 * recoveryDuration)
+			response := httptest.NewRecorder()
+			node.MonitorRoutes.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/metrics", nil))
+			require.Contains(t, response.Body.String(), "cutwater_node_isolated "+expectedValue+"\n")
+		}
+		requireIsolation("0")
+		defer network.Block([]string{node.Name}, []string{"coordinator-1", "coordinator-2", "coordinator-3"})()
+		requireIsolation("0") // The other stores forward its requests.
+		unblockStores := network.Block([]string{node.Name}, []string{"store-2", "store-3"})
+		requireIsolation("1")
+		unblockStores()
+		requireIsolation("0")
 	})
 }

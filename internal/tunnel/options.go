@@ -5,11 +5,13 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"slices"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/internal/monitor"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // option configures the Table that is made from a list of dial options.
@@ -44,6 +46,22 @@ func (t *Table) readMetrics(scrape monitor.Scrape) {
 	for _, fault := range faults {
 		scrape.AddGauge("link_fault", "1 for each rerouted, delayed or unreachable node.", 1, "address", fault.Address, "state", fault.GetState())
 	}
+	scrape.AddFlag("node_isolated", "Whether every coordinator is unreachable.", t.isIsolated(faults))
+}
+
+func (t *Table) isIsolated(faults []*pb.LinkFault) bool {
+	members := t.members.Load()
+	if members == nil || len(members.Coordinators) == 0 {
+		return false
+	}
+	for _, address := range members.Coordinators {
+		if !slices.ContainsFunc(faults, func(fault *pb.LinkFault) bool {
+			return fault.Address == address && fault.PeerAddress == directPath && !fault.IsDelayed
+		}) {
+			return false
+		}
+	}
+	return true
 }
 
 func (t *Table) describeFaults() (warnings []string) {
