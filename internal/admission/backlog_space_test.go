@@ -93,3 +93,17 @@ func TestReservationCoversAcceptedBacklog(t *testing.T) {
 		require.GreaterOrEqual(t, c.Disk.GetBacklogBytes(), int64(backlogBytes))
 	})
 }
+
+// Below half the reserve no merge runs, so the lag ends only once deletions have freed space.
+func TestLaggingCompactionsRejectDeletionOnlyIfMergesHaveSpace(t *testing.T) {
+	deletion := Request{Class: Reclaim, ByteCount: 1, Notifications: Notifications{MemoryBytes: 1}}
+	for availableMebibytes, isAdmitted := range map[uint64]bool{60: true, 70: false} {
+		c := newTestController(availableMebibytes)
+		c.Engine = emptyEngine{isLagging: true}
+		if _, err := c.Admit(deletion); isAdmitted {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "are lagging")
+		}
+	}
+}

@@ -140,7 +140,9 @@ func (c *Controller) checkLimits(request *Request) error {
 	if err != nil {
 		return err
 	}
-	if (request.Class == Bulk || request.Notifications.MemoryBytes > 0) && c.Engine.IsCompactionLagging() {
+	// Merges that have no space resume only after deletions.
+	freesMergeSpace := request.Class == Reclaim && c.Disk.GetSpareBytes(diskspace.Background) < 0
+	if (request.Class == Bulk || request.Notifications.MemoryBytes > 0) && !freesMergeSpace && c.Engine.IsCompactionLagging() {
 		return pb.NewFailure(pb.Failure_OVERLOADED, "compactions on store %q are lagging", c.StoreName)
 	}
 	if request.AdmitToShard != nil {

@@ -70,7 +70,7 @@ func TestShardReadsAndCommitsNothingWhileLagOfFullFollowerExceedsHeadroom(t *tes
 		f := fixture.Start(t, clustertest.Options{})
 		disks := exhaustFollowerHeadroom(f)
 		f.StoreNodes[2].Stop()
-		require.Error(t, commitSafePoint(f))
+		require.ErrorIs(t, commitSafePoint(f), context.DeadlineExceeded)
 		require.Equal(t, "before", f.GetCell(fixture.LeftRow))
 		errorWhileFull := deleteWithRetries(f, fixture.LeftRow)
 		require.ErrorIs(t, errorWhileFull, client.ErrDiskFull)

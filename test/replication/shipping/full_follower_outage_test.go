@@ -1,6 +1,7 @@
 package shipping
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -23,7 +24,7 @@ func TestShardOnlyReadsIfFollowerHasSpaceForOneCopyWhileOtherIsDown(t *testing.T
 		// A full disk makes admission reject a transaction, but not this command.
 		request := &pb.Request{Body: &pb.Request_SafePoint{SafePoint: &pb.SafePointCommand{Fence: f.AllocateTimestamp()}}}
 		_, errorWhileFull := f.Router.CallRow(f.NewDeadline(30*time.Second), fixture.EncodeRow(fixture.LeftRow), request)
-		require.Error(t, errorWhileFull)
+		require.ErrorIs(t, errorWhileFull, context.DeadlineExceeded)
 		f.RequireLastMissedRow()
 		fixture.AddDiskSpace(full)
 		f.Workload.CommitTransactions(1)
