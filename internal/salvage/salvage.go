@@ -48,6 +48,19 @@ func Plan(ctx context.Context, router *routing.Router) ([]Range, error) {
 	return s.listRanges(), nil
 }
 
+// StartHistory starts the history after an accepted loss, unless it returns ranges that Run must recover first.
+// It fences every store that the plan has omitted as lost. Such a store may have committed other entries
+// at the log positions that the rolled-back stores will reuse, and Raft cannot reconcile those.
+func StartHistory(ctx context.Context, router *routing.Router) ([]Range, error) {
+	s, err := surveyCluster(ctx, router)
+	if err == nil {
+		return s.listRanges(), nil
+	} else if errors.Is(err, ErrQuorumIntact) {
+		_, err = s.fenceStores(ctx, s.listLostStores())
+	}
+	return nil, err
+}
+
 // WaitForStoreSurvey returns once the coordinators know every store, which is at once unless they
 // are being rebuilt. An earlier Plan may lack the store with the newest copy of a range.
 func WaitForStoreSurvey(ctx context.Context, router *routing.Router) error {
@@ -70,11 +83,8 @@ func Run(ctx context.Context, router *routing.Router) ([]Range, error) {
 		return nil, err
 	}
 	// From here on the lost replicas cannot return and form a second quorum.
-	fenced, err := routing.CallCoordinator(ctx, router, pb.CoordinatorClient.FenceStores, &pb.FenceStoresRequest{NodeIds: s.listLostVoters()})
+	fenceTimestamp, err := s.fenceStores(ctx, s.listLostVoters())
 	if err != nil {
-		return nil, fmt.Errorf("fence the lost stores: %w", err)
-	}
-	if err := s.waitForFences(ctx); err != nil {
 		return nil, err
 	}
 	// A log can hold splits and merges, so the plan is made again once it is applied.
@@ -88,7 +98,7 @@ func Run(ctx context.Context, router *routing.Router) ([]Range, error) {
 			return nil, fmt.Errorf("the lost stores are barred, but no shard was recovered: %w", err)
 		}
 	}
-	if err := s.createShards(ctx, fenced.Timestamp); err != nil {
+	if err := s.createShards(ctx, fenceTimestamp); err != nil {
 		return nil, err
 	}
 	if err := s.waitForLeaders(ctx); err != nil {
@@ -111,9 +121,20 @@ func (s *survey) waitForAcceptedLosses(ctx context.Context) error {
 	return nil
 }
 
+// fenceStores starts a history without nodeIDs, and returns pb.FenceStoresResponse.Timestamp.
+func (s *survey) fenceStores(ctx context.Context, nodeIDs []uint64) (uint64, error) {
+	fenced, err := routing.CallCoordinator(ctx, s.router, pb.CoordinatorClient.FenceStores, &pb.FenceStoresRequest{NodeIds: nodeIDs})
+	if err != nil {
+		return 0, fmt.Errorf("fence the lost stores: %w", err)
+	}
+	if len(nodeIDs) == 0 {
+		return fenced.Timestamp, nil
+	}
+	return fenced.Timestamp, s.waitForFences(ctx, nodeIDs)
+}
+
 // waitForFences returns once every store has the fences on disk, so that they outlast the coordinators.
-func (s *survey) waitForFences(ctx context.Context) error {
-	fencedNodeIDs := s.listLostVoters()
+func (s *survey) waitForFences(ctx context.Context, fencedNodeIDs []uint64) error {
 	for nodeID, store := range s.stores {
 		for !store.IsLost {
 			description, err := s.describeStore(ctx, nodeID, &pb.DescribeRequest{ListsReplicas: true})

@@ -26,7 +26,7 @@ type survey struct {
 	rolledBackNodeIDs []uint64
 }
 
-// surveyCluster fails unless some range has lost its quorum for good.
+// surveyCluster fails unless some range has lost its quorum for good. It also returns the survey with ErrQuorumIntact.
 func surveyCluster(ctx context.Context, router *routing.Router) (*survey, error) {
 	shardMap, err := router.ListShards(ctx, nil, rowcodec.MaxRow)
 	if err != nil {
@@ -55,7 +55,7 @@ func surveyCluster(ctx context.Context, router *routing.Router) (*survey, error)
 		return nil, fmt.Errorf("read the registered shards: %w", err)
 	}
 	if s.pieces = planPieces(slices.Concat(shardMap, registered), s.replicas, s.isLost, s.rolledBackNodeIDs...); len(s.pieces) == 0 {
-		return nil, ErrQuorumIntact
+		return s, ErrQuorumIntact
 	}
 	if index := slices.IndexFunc(s.pieces, func(p *piece) bool { return p.shard == nil }); index >= 0 && len(s.listLostVoters())+len(s.rolledBackNodeIDs) == 0 {
 		return nil, fmt.Errorf("no store is declared lost, so row %q is on a store that the coordinators have not heard from; start it, or declare it lost by its ID; "+
@@ -134,11 +134,15 @@ func (s *survey) callStore(ctx context.Context, nodeID uint64, request *pb.Reque
 	return response, nil
 }
 
+func (s *survey) listLostStores() []uint64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.stores)), func(nodeID uint64) bool { return !s.isLost(nodeID) })
+}
+
 // listLostVoters returns the lost stores that could restore the quorum of a piece.
 // Any of them may hold a piece that has no descriptor.
 func (s *survey) listLostVoters() (nodeIDs []uint64) {
 	if slices.ContainsFunc(s.pieces, func(p *piece) bool { return p.shard == nil }) {
-		return slices.DeleteFunc(slices.Sorted(maps.Keys(s.stores)), func(nodeID uint64) bool { return !s.isLost(nodeID) })
+		return s.listLostStores()
 	}
 	for _, p := range s.pieces {
 		for _, member := range p.shard.GetMembership().GetMembers() {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -92,9 +91,6 @@ func (s *store) resolveAcceptedLoss() {
 	s.replicas.WaitForReplay()
 	err := salvage.WaitForStoreSurvey(s.ctx, s.router)
 	if err == nil {
-		err = s.waitForSalvage()
-	}
-	if err == nil {
 		err = s.startHistory()
 	}
 	if err == nil {
@@ -110,17 +106,17 @@ func (s *store) resolveAcceptedLoss() {
 	}
 }
 
-// waitForSalvage returns once every store answers, and no shard is left to recover.
-func (s *store) waitForSalvage() error {
+// startHistory waits until every store answers, and no shard is left to recover.
+func (s *store) startHistory() error {
 	for lastReason := ""; ; {
 		ctx, cancel := context.WithTimeout(s.ctx, salvagePlanTimeout)
-		ranges, err := salvage.Plan(ctx, s.router)
+		ranges, err := salvage.StartHistory(ctx, s.router)
 		cancel()
-		s.isSalvageNeeded.Store(err == nil)
-		if errors.Is(err, salvage.ErrQuorumIntact) {
-			return nil
-		} else if err == nil {
+		s.isSalvageNeeded.Store(len(ranges) > 0)
+		if len(ranges) > 0 {
 			err = fmt.Errorf("%d ranges have no current replicas; run: cutwater recover-shards --accept-data-loss", len(ranges))
+		} else if err == nil {
+			return nil
 		}
 		if stopCause := rpc.Sleep(s.ctx, acceptedLossPollInterval); stopCause != nil {
 			return stopCause

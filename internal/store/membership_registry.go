@@ -39,12 +39,6 @@ func (s *store) registerShards(shardIDs []uint64) (map[uint64]*pb.Membership, er
 	return getCurrentMemberships(local, registered), nil
 }
 
-// startHistory fences no store, so that its only effect is the new history.
-func (s *store) startHistory() error {
-	_, err := routing.CallCoordinator(s.ctx, s.router, pb.CoordinatorClient.FenceStores, &pb.FenceStoresRequest{})
-	return err
-}
-
 // getCurrentMemberships compares each local descriptor with the registered one of its first row.
 // It omits a shard whose split the registry has not seen: its membership has not changed since.
 func getCurrentMemberships(local, registered []*pb.ShardDescriptor) map[uint64]*pb.Membership {

@@ -192,6 +192,10 @@ func (r *Rebuilder) Finish(advanceOracle func(timestamp uint64)) error {
 			return errTermEndedInRebuild
 		}
 	}
+	// The surveyed stores may be old copies. A lost store with later Raft terms would then replace the commits that follow.
+	if err := r.directory.FenceLostStores(); err != nil {
+		return err
+	}
 	// The floor becomes the index ID. Without the random terms, two rebuilds from one copy would share it.
 	const maxOffsetMilliseconds = 256
 	floorMilliseconds := r.GetTimestampFloor()>>pb.TimestampCounterBits + 1 + nonce.New()%maxOffsetMilliseconds
