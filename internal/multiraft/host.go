@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
+	"github.com/cutwater/cutwater/internal/health"
 	"github.com/cutwater/cutwater/internal/iobudget"
 	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/multiraft/probe"
@@ -136,6 +137,7 @@ type Host struct {
 	// writeStart is nil unless the log is being written. longestDelay and longestStall
 	// are of type time.Duration.
 	writeStart    atomic.Pointer[time.Time]
+	overdueWrite  health.OverdueWrite
 	longestDelay  atomic.Int64
 	meanDelays    meanDelays
 	longestStall  atomic.Int64

@@ -8,6 +8,7 @@ import (
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/multiraft/replica"
 	"github.com/cutwater/cutwater/internal/multiraft/transport"
+	"github.com/cutwater/cutwater/internal/timing"
 )
 
 // logWrite is a request to the log writer. All its fields are optional.
@@ -113,6 +114,7 @@ func (h *Host) writeUpdates(updates []raftlog.Update, mustSync, mustMarkTail boo
 		h.config.IOBudget.RecordLogSync(duration)
 		h.lastSyncDuration.Store(int64(duration))
 		h.meanDelays.sync.addSample(duration)
+		h.overdueWrite.RecordWrite(duration, timing.StallTimeout)
 	}
 	h.recordDelay(duration)
 	if duration >= slowWriteDuration {

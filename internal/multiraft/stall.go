@@ -125,7 +125,7 @@ func (h *Host) CheckLogWrite() error {
 	return nil
 }
 
-// CheckProgress fails while a log write or an apply is overdue. It does not block.
+// CheckProgress fails while a log write or an apply is overdue, and between overdue writes. It does not block.
 func (h *Host) CheckProgress() error {
 	if err := h.CheckLogWrite(); err != nil {
 		return err
@@ -133,7 +133,7 @@ func (h *Host) CheckProgress() error {
 	if duration := time.Duration(h.longestStall.Load()); duration >= timing.StallTimeout {
 		return fmt.Errorf("a replica has applied no committed entry for %s", duration.Round(time.Second))
 	}
-	return nil
+	return h.overdueWrite.CheckLastWrite("the Raft log", h.getPendingWriteAge())
 }
 
 // recordDelay may lose a concurrent sample, which the next one makes up for.

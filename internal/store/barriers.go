@@ -6,7 +6,9 @@ import (
 	"io/fs"
 	"slices"
 	"sync/atomic"
+	"time"
 
+	"github.com/cutwater/cutwater/internal/health"
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -25,6 +27,7 @@ type barrierState struct {
 	signal       chan struct{}
 	// coordinatorGroup is the newest that the store knows, which may not be stored yet.
 	coordinatorGroup atomic.Pointer[pb.CoordinatorGroup]
+	overdueWrite     health.OverdueWrite
 }
 
 // readBarriers returns the durable barriers, which are empty if there is no file.
@@ -78,9 +81,11 @@ func (h *heartbeater) writeBarriers() error {
 // storeBarriers adds the present position of the coordinators to next.
 func (h *heartbeater) storeBarriers(next *pb.Barriers) error {
 	next.CoordinatorPosition = h.coordinatorPosition.Load()
+	startTime := time.Now()
 	if err := h.node.WriteChecksummedFile(barriersFileName, pb.MustMarshal(next)); err != nil {
 		return err
 	}
+	h.barriers.overdueWrite.RecordWrite(time.Since(startTime), barrierStallTimeout)
 	h.barriers.stored.Store(next)
 	queue.Signal(h.heartbeatSignal)
 	return nil

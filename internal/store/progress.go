@@ -46,7 +46,11 @@ func (h *heartbeater) checkDiskWrites() error {
 
 // checkProgress fails while the store itself keeps its replicas from committing.
 func (h *heartbeater) checkProgress() error {
-	return cmp.Or(h.checkDiskWrites(), h.host.CheckProgress())
+	var pendingWriteAge time.Duration
+	if request := h.findPendingLimitRequest(); request != nil {
+		pendingWriteAge = time.Since(request.time)
+	}
+	return cmp.Or(h.checkDiskWrites(), h.host.CheckProgress(), h.barriers.overdueWrite.CheckLastWrite(barriersFileName, pendingWriteAge))
 }
 
 // addProgress reports the store's own stall, and the lag of the followers of its leaders.

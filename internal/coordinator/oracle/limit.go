@@ -33,25 +33,41 @@ const (
 	// limitReserve is how far below the limit the timestamps stop following the clock. It
 	// leaves room for the ceiling, and for allocations while no store raises the limit.
 	limitReserve = 2 * ceilingWindow
+	// limitCommitTimeout bounds a heartbeat's wait for the commit of a limit, so that the store's
+	// next heartbeat arrives within timing.StoreSuspectTimeout.
+	limitCommitTimeout = timing.StoreSuspectTimeout - 2*timing.StoreHeartbeatInterval
 )
 
 var errTimestampLimit = status.Error(codes.Unavailable, "the oracle is waiting for a majority of any shard's stores to raise its timestamp limit")
 
 // RenewRequestedLimit returns the value of pb.HeartbeatResponse.TimestampLimit after any rebuild.
 // It waits for a commit only if the timestamps or the clock have reached the previous value, and
-// no such commit is overdue: a store whose heartbeat waits for one becomes suspect.
+// no such commit is overdue.
 func (o *Oracle) RenewRequestedLimit() uint64 {
 	if requested := o.term.State.GetRequestedTimestampLimit(); requested <= max(o.GetLastTimestamp(), o.getClockTimestamp()) && !o.isLimitCommitOverdue() {
-		o.commitLimits()
+		o.commitLimitsWithTimeout()
 	} else if requested < o.computeRequestedLimit() {
 		queue.Signal(o.limitSignal)
 	}
 	return o.term.State.GetRequestedTimestampLimit()
 }
 
+// commitLimitsWithTimeout returns after limitCommitTimeout at the latest. The commit then continues.
+func (o *Oracle) commitLimitsWithTimeout() {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		o.commitLimits()
+	}()
+	select {
+	case <-done:
+	case <-time.After(limitCommitTimeout):
+	}
+}
+
 func (o *Oracle) isLimitCommitOverdue() bool {
 	proposalTime := o.limitProposalTime.Load()
-	return proposalTime != nil && time.Since(*proposalTime) >= timing.StallTimeout
+	return proposalTime != nil && time.Since(*proposalTime) >= limitCommitTimeout
 }
 
 func (o *Oracle) computeRequestedLimit() uint64 {

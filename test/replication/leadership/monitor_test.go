@@ -53,3 +53,33 @@ func TestStoreIsNotReadyWhileItsLeaderCannotCommit(t *testing.T) {
 		require.Equal(t, http.StatusOK, readMonitorRoute(f, leader, "/readyz").Code)
 	})
 }
+
+// Failure: the outage is not reported for seconds after each fsync, which resets the alerts, or a store becomes suspect.
+func TestOutageOfSlowDisksIsReportedWithoutGaps(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{"coordinator", "store"} {
+		t.Run(role, func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := fixture.Start(t, clustertest.Options{CoordinatorCount: 3})
+				storeFaults, faults := f.AttachDiskFaults(f.StoreNodes[:2]), attachMonitorsAndDiskFaults(f, f.CoordinatorNodes)
+				leader := f.FindLeader(fixture.CoordinatorGroupID, f.CoordinatorNodes)
+				if delete(faults, leader); role == "store" {
+					faults = storeFaults
+				}
+				for _, fault := range faults {
+					fault.DelayOperations(fixture.IsSync, 20*time.Second)
+					defer fault.DelayOperations(fixture.IsSync, 0)
+				}
+				time.Sleep(15 * time.Second)
+				for index := range 500 {
+					time.Sleep(200 * time.Millisecond)
+					metrics := readMonitorRoute(f, leader, "/metrics").Body.String()
+					require.Regexp(t, `cutwater_cluster_leaderless_shards [1-9]`, metrics, "sample %d", index)
+					if role == "coordinator" {
+						require.Contains(t, metrics, `cutwater_cluster_stores{state="suspect"} 0`, "sample %d", index)
+					}
+				}
+			})
+		})
+	}
+}
