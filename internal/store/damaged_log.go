@@ -34,7 +34,7 @@ func (h *heartbeater) openRaftLog() error {
 	if refusal := h.repeatDuring(h.checkQuorumsWithoutStore); refusal != nil {
 		// A log that opens may never be read where it is damaged.
 		if err := h.node.OpenRaftLog(); err != nil {
-			return fmt.Errorf("%w; it cannot be replaced: %w", err, refusal)
+			return fmt.Errorf("%w; it cannot be replaced: %w", err, cmp.Or(h.checkRebuildIsComplete(), refusal))
 		}
 		return nil
 	}
@@ -43,6 +43,16 @@ func (h *heartbeater) openRaftLog() error {
 	}
 	h.node.Logger.Warn("the damaged Raft log is deleted, and the replicas will catch up from other stores")
 	return h.node.OpenRaftLog()
+}
+
+// checkRebuildIsComplete fails during a rebuild of the coordinators. No shard commits until that has
+// surveyed this store's log, so another start cannot pass checkQuorumsWithoutStore.
+func (h *heartbeater) checkRebuildIsComplete() error {
+	if response := h.barriers.lastResponse.Load(); response.GetGeneration() == 0 || response.GetTimestampLimit() != 0 {
+		return nil
+	}
+	return fmt.Errorf("the coordinators are rebuilding their state, and wait for this log; start all other stores, leave this one stopped, "+
+		"omit it from --rebuild-store-count, and run: cutwater declare-lost %016x; after the rebuild, start it with an empty data directory", h.node.GetID())
 }
 
 // checkQuorumsWithoutStore has each shard that may count on this store commit an entry. No replica of the

@@ -23,7 +23,7 @@ A frozen replica takes its merge target with it, since the merge would delete th
 
 **Cost:** the affected replicas are transferred whole. Splits, merges and snapshots on that store wait during the check. A split reads its boundary sections twice.
 
-**Limits:** the store still exits while a needed peer is down or makes this check too, in a shard of one or two replicas, for a staged file of an import, and for [a damaged log](bug-damaged-log-stops-store.md).
+**Limits:** the store still exits while a needed peer is down or makes this check too, in a shard of one or two replicas, for a staged file of an [unfinished import](bug-start-damaged-staged-file-stops-store.md), and for [a damaged log](bug-damaged-log-stops-store.md).
 
 A [quarantine](bug-storage-damage-in-two-shards-deadlocks-start.md) has since replaced the lock during the check, and the exit of a starting store.
 

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -92,13 +91,14 @@ func (q *quarantine) removeShard(shardID uint64) {
 // CheckQuarantine fails while a replica is quarantined.
 func (s *Set) CheckQuarantine() error { return s.quarantine.checkRows(nil) }
 
-// quarantineReplicas quarantines those of shardIDs, and the replicas that need one of them for a merge. A merge
+// quarantineReplicas quarantines those that own the run lists recordIDs, and the replicas that need one of them for a merge. A merge
 // that finds no frozen replica would delete its target without any check. The caller holds the lifecycle lock.
-func (s *Set) quarantineReplicas(fileNumber uint64, shardIDs []uint64) error {
+func (s *Set) quarantineReplicas(fileNumber uint64, recordIDs []uint64) error {
+	shardIDs, err := s.Engine.Catalog.ListOwningReplicas(recordIDs)
+	if err != nil {
+		return err
+	}
 	for index := 0; index < len(shardIDs); index++ {
-		if !s.Engine.Catalog.HasReplica(shardIDs[index]) {
-			return errors.New("the file belongs to an unfinished import")
-		}
 		for _, r := range s.ListReplicas() {
 			if r.ID.Group != shardIDs[index] {
 				continue
@@ -113,7 +113,7 @@ func (s *Set) quarantineReplicas(fileNumber uint64, shardIDs []uint64) error {
 		}
 		s.quarantine.addFileUser(fileNumber, stored.State)
 		if left := stored.State.Freeze.GetLeft(); left != nil && s.Engine.Catalog.HasReplica(left.Id) && !slices.Contains(shardIDs, left.Id) {
-			shardIDs = append(slices.Clip(shardIDs), left.Id)
+			shardIDs = append(shardIDs, left.Id)
 		}
 	}
 	return nil

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"slices"
+
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/lsm/compaction"
 	"github.com/cutwater/cutwater/internal/lsm/table"
@@ -60,6 +62,34 @@ func (c *Catalog) ListStagedImports() (imports []StagedImport, err error) {
 		imports = append(imports, staged)
 	}
 	return imports, nil
+}
+
+// ListOwningReplicas returns the shard IDs of the stored replicas that need the run lists recordIDs. A staged
+// import belongs to the replica of its shard, which may have acknowledged the files.
+func (c *Catalog) ListOwningReplicas(recordIDs []uint64) ([]uint64, error) {
+	imports, err := c.ListStagedImports()
+	shardIDs := slices.Clone(recordIDs)
+	for _, staged := range imports {
+		if slices.Contains(recordIDs, staged.ID) {
+			shardIDs = append(shardIDs, staged.Shard.Id)
+		}
+	}
+	slices.Sort(shardIDs)
+	return slices.DeleteFunc(slices.Compact(shardIDs), func(shardID uint64) bool { return !c.HasReplica(shardID) }), err
+}
+
+// removeStagedImports removes those of recordIDs that are staged imports.
+func (c *Catalog) removeStagedImports(recordIDs []uint64) error {
+	edit := &CatalogEdit{}
+	for _, id := range recordIDs {
+		if id&stagedImportFlag != 0 {
+			edit.RemoveStagedImport(id)
+		}
+	}
+	if len(edit.removed) == 0 {
+		return nil
+	}
+	return c.Commit(edit)
 }
 
 // StoreImport is StoreCheckpoint for the log entry that adds imported to the shard.

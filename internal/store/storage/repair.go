@@ -67,7 +67,7 @@ func (e *Engine) discardReplicas(fileNumber uint64, repairError error, listShard
 // DamagedFile is a stored file that Open has found damaged or missing.
 type DamagedFile struct {
 	table.FileDescriptor
-	// ShardIDs are the shards that used the file at Open.
+	// ShardIDs are the shards and staged imports that used the file at Open.
 	ShardIDs []uint64
 
 	damage error
@@ -84,7 +84,12 @@ func (e *Engine) ResolveDamage(file *DamagedFile) (err error) {
 		if err, file.repairError = file.repairError, nil; err == nil {
 			err = e.repairDeferredFile(file)
 		}
-		err = e.discardReplicas(file.Number, err, func() []uint64 { return nil })
+		if err != nil {
+			if err = e.discardReplicas(file.Number, err, func() []uint64 { return nil }); err == nil {
+				// No record may name the file once its number is free.
+				err = e.Catalog.removeStagedImports(file.ShardIDs)
+			}
+		}
 	}
 	if err == nil {
 		e.Directory.CancelReservation(file.Number)

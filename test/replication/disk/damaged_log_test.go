@@ -2,12 +2,14 @@ package disk
 
 import (
 	"bytes"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -95,6 +97,36 @@ func TestCorruptLogStopsStoreAtStartWhilePeerIsDown(t *testing.T) {
 	})
 }
 
+func TestCorruptLogIsKeptWhileSecondShardLacksQuorum(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{})
+		peer, store := f.StoreNodes[1], f.StoreNodes[2]
+		f.SplitShard(fixture.BoundaryRow)
+		rightShardID := f.GetShard(fixture.RightRow).Id
+		stopWithDamagedLogs(f, store)
+		f.IsolateReplica(rightShardID, peer.Name)
+		f.SetCell(fixture.LeftRow, markerValue)
+		requireExitWithUnchangedLog(f, store)
+	})
+}
+
+// The registry cannot show this loss, since the store is no holder of the last commit.
+func TestDeletionOfLogIsRecordedAsLostWrites(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{})
+		store := f.StoreNodes[2]
+		stopWithDamagedLogs(f, store)
+		f.SetCell(fixture.RightRow, "later")
+		reconnect := f.IsolateReplica(fixture.FirstShardID, store.Name)
+		store.Start()
+		time.Sleep(30 * time.Second)
+		_, err := store.Disk.Stat(fixture.LostWritesPath)
+		require.NoError(t, err)
+		reconnect()
+		requireRecoveredStore(f, store)
+	})
+}
+
 func TestCorruptLogsOfMajorityAreKept(t *testing.T) {
 	for name, storeCount := range map[string]int{"one_of_one": 1, "two_of_three": 3} {
 		t.Run(name, func(t *testing.T) {
@@ -166,6 +198,49 @@ func TestLogWithDamageInOldSegmentIsReplacedAtNextStart(t *testing.T) {
 			_, err := store.Disk.Stat(path)
 			require.ErrorIs(t, err, fs.ErrNotExist, path)
 		}
+	})
+}
+
+// Failure: the rebuild says to start the store, which exits and says to start its running peers.
+func TestStoreWithDamagedLogNamesRemedyDuringRebuild(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{})
+		store := f.StoreNodes[2]
+		nodeID := f.GetStoreID(store)
+		stopWithDamagedLogs(f, store)
+		f.RebuildStoreCount = len(f.StoreNodes) - 1
+		f.RebuildCoordinators()
+		store.Start()
+		time.Sleep(40 * time.Second)
+		require.ErrorContains(t, f.WaitForExit(store), fmt.Sprintf("cutwater declare-lost %016x", nodeID))
+
+		f.DeclareLost(store)
+		f.ConnectClients()
+		require.Equal(t, markerValue, f.GetCell(fixture.LeftRow))
+		fixture.RestartWithDisk(store, vfs.NewMem())
+		f.AddVoter(store)
+		f.TransferLeader(fixture.LeftRow, store)
+		require.Equal(t, markerValue, f.GetCell(fixture.LeftRow))
+	})
+}
+
+func TestCoordinatorStartsWithDamagedLog(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{CoordinatorCount: 3})
+		coordinator := f.CoordinatorNodes[2]
+		f.Workload.CommitTransactions(5)
+		coordinator.Stop()
+		path := slices.Max(fixture.ListFiles(t, coordinator.Disk, fixture.LogDirectory, ".log"))
+		fixture.OverwriteFile(t, coordinator.Disk, path, len(bytes.TrimRight(fixture.ReadFile(t, coordinator.Disk, path), "\x00"))/2, []byte("damage"))
+		coordinator.Start()
+		time.Sleep(30 * time.Second)
+		f.Workload.VerifyData()
+		var err error
+		if coordinator.HasExited() {
+			err = f.WaitForExit(coordinator)
+			require.ErrorIs(t, err, raftlog.ErrCorrupted)
+		}
+		knownbug.ExpectFailure(t, "damaged-log-stops-coordinator", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
 

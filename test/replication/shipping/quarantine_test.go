@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/lsm/table"
 	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -17,7 +19,7 @@ var shardRows = []string{fixture.LeftRow, fixture.RightRow}
 
 // hideFilesFromRepairs makes each peer answer a repair as if it had the rows in other files. Only a
 // transfer requests the index together with sections.
-func (f *shippingFixture) hideFilesFromRepairs() {
+func hideFilesFromRepairs(f *fixture.Fixture) {
 	f.AddFilter(func(m fixture.Message) bool {
 		if request := m.FileRequest; request != nil && (!request.NeedsIndex || request.SectionCount == 0) {
 			request.File.Id = bytes.Repeat([]byte{1}, len(request.File.Id))
@@ -69,7 +71,7 @@ func (f *shippingFixture) requireRowsOnRunningStores() {
 // Each damaged replica is one of two copies of its last commits, until the other damaged store has received a snapshot.
 func TestDamagedStoresCatchUpInEachOthersShards(t *testing.T) {
 	runShippingTest(t, func(t *testing.T, f *shippingFixture) {
-		f.hideFilesFromRepairs()
+		hideFilesFromRepairs(f.Fixture)
 		f.writeTwoShards()
 		var reconnects []func()
 		for index, row := range shardRows {
@@ -90,7 +92,7 @@ func TestDamagedStoresCatchUpInEachOthersShards(t *testing.T) {
 
 func TestAllStoresStartWithDamageInDifferentShards(t *testing.T) {
 	runShippingTest(t, func(t *testing.T, f *shippingFixture) {
-		f.hideFilesFromRepairs()
+		hideFilesFromRepairs(f.Fixture)
 		f.writeTwoShards()
 		thirdRow := fixture.RightRow + "z"
 		f.SplitShard(thirdRow)
@@ -184,4 +186,29 @@ func TestQuarantinedReplicaJoinsNoQuorumUntilItsFilesAreRepaired(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each shard has two intact replicas, but the frozen one quarantines its intact merge target.
+func TestStoresStartWithDamageInBothShardsOfMerge(t *testing.T) {
+	runShippingTest(t, func(t *testing.T, f *shippingFixture) {
+		hideFilesFromRepairs(f.Fixture)
+		f.writeTwoShards()
+		resumeMerge := f.AddFilter(func(m fixture.Message) bool { return m.HasMergeStep(pb.MergeCommand_COMMIT) })
+		request := fixture.NewMerge(f.GetShard(fixture.RightRow))
+		_, err := f.Router.CallRow(f.NewDeadline(time.Second), fixture.EncodeRow(fixture.LeftRow), request)
+		require.Error(t, err)
+		time.Sleep(settleDuration)
+		fixture.StopNodes(f.StoreNodes)
+		resumeMerge()
+		for index, row := range shardRows {
+			f.damageIndexes(f.followers[index], f.listFilesOfShard(f.followers[index], row))
+		}
+		fixture.StartNodes(f.StoreNodes)
+		time.Sleep(6 * settleDuration)
+		if node := f.followers[1]; node.HasExited() {
+			require.ErrorIs(t, node.WaitForExit(), table.ErrCorrupted)
+		}
+		err = f.ReadWithTimeout(fixture.LeftRow, settleDuration)
+		knownbug.ExpectFailure(t, "damage-in-both-shards-of-merge-stops-them", func(t require.TestingT) { require.NoError(t, err) })
+	})
 }
