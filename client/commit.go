@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
@@ -114,7 +115,7 @@ func (c *commit) prewrite(ctx context.Context) error {
 		request := &pb.PrewriteRequest{
 			StartTimestamp: c.startTimestamp, FirstStartTimestamp: c.firstStartTimestamp, PrimaryRow: c.primaryRow,
 			UsesDiskReserve: c.options.UsesDiskReserve, DrainedObservers: c.options.DrainedObservers, FreesSpace: c.freesSpace,
-			TransactionBytes: transactionBytes,
+			TransactionBytes: transactionBytes, MaxClusterVersion: migration.MaxClusterVersion,
 		}
 		request.Rows, request.CompressedRows = c.buildBatch(low, high)
 		return &pb.Request{IsPaced: c.options.IsPaced, Body: &pb.Request_Prewrite{Prewrite: request}}

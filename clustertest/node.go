@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/clustertest/memnet"
+	"github.com/cutwater/cutwater/internal/cli/workerversion"
 	"github.com/cutwater/cutwater/internal/monitor"
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/tunnel"
@@ -75,6 +76,7 @@ func (n *Node) Start() {
 	config := node.Config{
 		Name: n.Name, DataDirectory: "/data", Listener: n.newListener(), LogRetentionBytes: options.LogRetentionBytes,
 		FS: errorfs.Wrap(n.Disk, errorfs.InjectorFunc(n.refuseWriteIfKilled)), RuntimeFS: n.Memory, Logger: n.cluster.newLogger(n.Name),
+		WorkerRequirements: workerversion.GetRequirements(),
 	}
 	if n.WrapDisk != nil {
 		config.FS = n.WrapDisk(config.FS)

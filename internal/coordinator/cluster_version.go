@@ -13,7 +13,7 @@ import (
 // FinalizeUpgrade implements pb.CoordinatorServer. A node that is rolled back during the call exits.
 func (s server) FinalizeUpgrade(context.Context, *pb.Empty) (*pb.Empty, error) {
 	return s.callWithCompleteStatus(func(l *leader, cluster *pb.ClusterStatus) error {
-		version, err := upgrade.SelectFinalVersion(cluster)
+		version, err := upgrade.SelectFinalVersion(cluster, s.node.WorkerRequirements)
 		if err != nil {
 			return status.Error(codes.FailedPrecondition, err.Error())
 		}

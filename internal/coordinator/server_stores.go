@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/coordinator/assignment"
-	"github.com/cutwater/cutwater/internal/coordinator/upgrade"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
-	// outdatedWorkerDelay separates the calls of a worker for which upgrade.IsWorkerOutdated holds.
+	// outdatedWorkerDelay separates the calls of a worker for which IsWorkerOutdated holds.
 	outdatedWorkerDelay       = 5 * time.Second
 	outdatedWorkerLogInterval = time.Minute
 )
@@ -55,12 +54,12 @@ func (s server) AssignStores(_ context.Context, request *pb.AssignmentRequest) (
 	if err != nil {
 		return nil, err
 	}
-	if version := l.term.State.GetClusterVersion(); upgrade.IsWorkerOutdated(request.Observer, request.Usage, version) {
+	if version := l.term.State.GetClusterVersion(); s.node.WorkerRequirements.IsWorkerOutdated(request.Observer, request.Usage.GetBuild().GetMaxClusterVersion(), version) {
 		// An error would end the worker's program, which may also run other observers.
 		l.workers.Assign(&pb.AssignmentRequest{WorkerId: request.WorkerId, Observer: request.Observer, IsLeaving: true}, assignment.Stores{}, time.Now())
 		if last := l.outdatedWorkerLogTime.Load(); last == nil || time.Since(*last) >= outdatedWorkerLogInterval {
 			l.outdatedWorkerLogTime.Store(new(time.Now()))
-			l.term.Logger.Warn("worker is assigned no pages until it is upgraded", "worker", request.WorkerName, "release", request.Usage.GetBuild().GetRelease(), "cluster_version", version)
+			l.term.Logger.Warn("worker is assigned no stores until it is upgraded", "worker", request.WorkerName, "observer", request.Observer, "release", request.Usage.GetBuild().GetRelease(), "cluster_version", version)
 		}
 		return &pb.AssignmentResponse{DelayMilliseconds: uint32(outdatedWorkerDelay.Milliseconds()), History: l.term.State.GetHistory()}, nil
 	}

@@ -59,6 +59,8 @@ type Config struct {
 	Scheduler *timeslice.Scheduler
 	// DefersRaftLog leaves the call of OpenRaftLog to the role.
 	DefersRaftLog bool
+	// WorkerRequirements are enforced on assignments, claims and prewrites.
+	WorkerRequirements migration.WorkerRequirements
 
 	// FS replaces the operating system's file system.
 	FS vfs.FS

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/internal/patch"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rowcodec"
@@ -51,7 +52,7 @@ func (c *Client) ClaimRows(ctx context.Context, storeID StoreID, subscription cl
 
 // requestClaim calls keepCells for each row that comes with cells.
 func (c *Client) requestClaim(ctx context.Context, storeID StoreID, subscription client.Subscription, request *pb.ClaimRequest, keepCells func(row string, cells []*pb.Cell, rowCount int)) (*Claim, error) {
-	request.Observer = subscription.Observer
+	request.Observer, request.MaxClusterVersion = subscription.Observer, migration.MaxClusterVersion
 	response, err := c.router.CallStore(ctx, uint64(storeID), &pb.Request{Body: &pb.Request_Claim{Claim: request}})
 	if err != nil || len(response.Claim.GetRows()) == 0 {
 		return nil, c.internals.ConvertError(err)

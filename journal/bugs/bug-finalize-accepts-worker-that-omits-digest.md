@@ -12,4 +12,4 @@
 
 **Tests.** `TestFinalizedClusterAssignsNoPagesToWorkerOfEarlierRelease` and `TestFinalVersionLeavesAWorkerOfTheLinkIndex`. Both failed without the fix.
 
-**Cost.** Old workers add no indexing capacity after `finalize`. An application's observer that is named `links` is treated alike. By the code, an old worker keeps its stores until its next report, 250 ms later, and finishes the batches that it has claimed. A page that it blocks then counts as blocked before `finalize`.
+**Cost.** Old workers add no indexing capacity after `finalize`. An application's observer that is named `links` is treated alike. An old worker keeps its stores until its next report, so [the stores check it too](bug-reconnected-old-worker-omits-digest.md).

@@ -2249,8 +2249,10 @@ type PrewriteRequest struct {
 	FirstStartTimestamp uint64 `protobuf:"varint,16,opt,name=first_start_timestamp,json=firstStartTimestamp,proto3" json:"first_start_timestamp,omitempty"`
 	// The size of the rows of all prewrites of the transaction.
 	TransactionBytes int64 `protobuf:"varint,240,opt,name=transaction_bytes,json=transactionBytes,proto3" json:"transaction_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in ClaimRequest.
+	MaxClusterVersion uint32 `protobuf:"varint,17,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PrewriteRequest) Reset() {
@@ -2342,6 +2344,13 @@ func (x *PrewriteRequest) GetFirstStartTimestamp() uint64 {
 func (x *PrewriteRequest) GetTransactionBytes() int64 {
 	if x != nil {
 		return x.TransactionBytes
+	}
+	return 0
+}
+
+func (x *PrewriteRequest) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
 	}
 	return 0
 }
@@ -2714,9 +2723,11 @@ type ClaimRequest struct {
 	// notified above this timestamp.
 	Timestamp uint64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The columns to read in each claimed row at timestamp, in ascending order.
-	Columns       [][]byte `protobuf:"bytes,4,rep,name=columns,proto3" json:"columns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Columns [][]byte `protobuf:"bytes,4,rep,name=columns,proto3" json:"columns,omitempty"`
+	// The greatest cluster version that the sender supports. v0.4.0 omits it.
+	MaxClusterVersion uint32 `protobuf:"varint,5,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClaimRequest) Reset() {
@@ -2775,6 +2786,13 @@ func (x *ClaimRequest) GetColumns() [][]byte {
 		return x.Columns
 	}
 	return nil
+}
+
+func (x *ClaimRequest) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
 }
 
 type ClaimResponse struct {
@@ -5029,7 +5047,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x13previous_locked_row\x18\x11 \x01(\fR\x11previousLockedRow\x12&\n" +
 	"\x0fnext_locked_row\x18\x12 \x01(\fR\rnextLockedRow\x12\x1d\n" +
 	"\n" +
-	"view_floor\x18\x13 \x01(\x04R\tviewFloor\"\xfe\x02\n" +
+	"view_floor\x18\x13 \x01(\x04R\tviewFloor\"\xae\x03\n" +
 	"\x0fPrewriteRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12\x1f\n" +
 	"\vprimary_row\x18\x02 \x01(\fR\n" +
@@ -5041,7 +5059,8 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\vfrees_space\x18\xa0\x01 \x01(\bR\n" +
 	"freesSpace\x122\n" +
 	"\x15first_start_timestamp\x18\x10 \x01(\x04R\x13firstStartTimestamp\x12,\n" +
-	"\x11transaction_bytes\x18\xf0\x01 \x01(\x03R\x10transactionBytesJ\x06\b\xf1\x01\x10\xf2\x01\"\xe7\x01\n" +
+	"\x11transaction_bytes\x18\xf0\x01 \x01(\x03R\x10transactionBytes\x12.\n" +
+	"\x13max_cluster_version\x18\x11 \x01(\rR\x11maxClusterVersionJ\x06\b\xf1\x01\x10\xf2\x01\"\xe7\x01\n" +
 	"\x17ConditionalWriteRequest\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12%\n" +
 	"\x0eversion_offset\x18\x02 \x01(\rR\rversionOffset\x12#\n" +
@@ -5088,12 +5107,13 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\aUNKNOWN\x10\x03\"d\n" +
 	"\x0eResolveRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12)\n" +
-	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\"\x86\x01\n" +
+	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\"\xb6\x01\n" +
 	"\fClaimRequest\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12\"\n" +
 	"\rmax_row_count\x18\x02 \x01(\rR\vmaxRowCount\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12\x18\n" +
-	"\acolumns\x18\x04 \x03(\fR\acolumns\"\xcd\x01\n" +
+	"\acolumns\x18\x04 \x03(\fR\acolumns\x12.\n" +
+	"\x13max_cluster_version\x18\x05 \x01(\rR\x11maxClusterVersion\"\xcd\x01\n" +
 	"\rClaimResponse\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\x06R\aclaimId\x12)\n" +
 	"\x04rows\x18\x02 \x03(\v2\x15.cutwater.NotifiedRowR\x04rows\x12.\n" +

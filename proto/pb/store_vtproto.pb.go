@@ -811,6 +811,7 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 	r.FreesSpace = m.FreesSpace
 	r.FirstStartTimestamp = m.FirstStartTimestamp
 	r.TransactionBytes = m.TransactionBytes
+	r.MaxClusterVersion = m.MaxClusterVersion
 	if rhs := m.PrimaryRow; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -962,6 +963,7 @@ func (m *ClaimRequest) CloneVT() *ClaimRequest {
 	r.Observer = m.Observer
 	r.MaxRowCount = m.MaxRowCount
 	r.Timestamp = m.Timestamp
+	r.MaxClusterVersion = m.MaxClusterVersion
 	if rhs := m.Columns; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -3293,6 +3295,9 @@ func (this *PrewriteRequest) EqualVT(that *PrewriteRequest) bool {
 	if this.FirstStartTimestamp != that.FirstStartTimestamp {
 		return false
 	}
+	if this.MaxClusterVersion != that.MaxClusterVersion {
+		return false
+	}
 	if this.FreesSpace != that.FreesSpace {
 		return false
 	}
@@ -3487,6 +3492,9 @@ func (this *ClaimRequest) EqualVT(that *ClaimRequest) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.MaxClusterVersion != that.MaxClusterVersion {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -6592,6 +6600,13 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.MaxClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxClusterVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.FirstStartTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstStartTimestamp))
 		i--
@@ -6977,6 +6992,11 @@ func (m *ClaimRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxClusterVersion))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Columns) > 0 {
 		for iNdEx := len(m.Columns) - 1; iNdEx >= 0; iNdEx-- {
@@ -9868,6 +9888,9 @@ func (m *PrewriteRequest) SizeVT() (n int) {
 	if m.FirstStartTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstStartTimestamp))
 	}
+	if m.MaxClusterVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxClusterVersion))
+	}
 	if m.FreesSpace {
 		n += 3
 	}
@@ -10018,6 +10041,9 @@ func (m *ClaimRequest) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MaxClusterVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxClusterVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15677,6 +15703,25 @@ func (m *PrewriteRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxClusterVersion", wireType)
+			}
+			m.MaxClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FreesSpace", wireType)
@@ -16621,6 +16666,25 @@ func (m *ClaimRequest) UnmarshalVT(dAtA []byte) error {
 			m.Columns = append(m.Columns, make([]byte, postIndex-iNdEx))
 			copy(m.Columns[len(m.Columns)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxClusterVersion", wireType)
+			}
+			m.MaxClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25936,6 +26000,25 @@ func (m *PrewriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxClusterVersion", wireType)
+			}
+			m.MaxClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FreesSpace", wireType)
@@ -26877,6 +26960,25 @@ func (m *ClaimRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Columns = append(m.Columns, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxClusterVersion", wireType)
+			}
+			m.MaxClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/migration"
@@ -36,5 +37,35 @@ func TestFinalizedClusterAssignsNoPagesToWorkerOfEarlierRelease(t *testing.T) {
 
 		require.NotEmpty(t, requestStores(1, "application", migration.FirstClusterVersion).StoreNodeIds)
 		require.NotEmpty(t, requestStores(2, linkindex.ObserverName, migration.MaxClusterVersion).StoreNodeIds)
+	})
+}
+
+// Failure: a worker that has kept its assignment indexes pages.
+func TestFinalizedClusterGrantsNoClaimToWorkerOfEarlierRelease(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		_, err := admin.New(f.client).FinalizeUpgrade(f.ctx)
+		require.NoError(t, err)
+		for _, observer := range []string{linkindex.ObserverName, "application"} {
+			require.NoError(t, f.client.Subscribe(f.ctx, client.Subscription{Observer: observer, Table: "t", Column: column}))
+		}
+		_, err = f.client.Update(f.ctx, func(transaction client.ReadWriter) error {
+			transaction.Set(parseKey("t:a"), []byte("1"))
+			return nil
+		})
+		require.NoError(t, err)
+		countClaimedRows := func(request *pb.ClaimRequest) (rowCount int) {
+			for _, member := range f.findShard("t:a").Membership.Members {
+				response, err := f.router.CallStore(f.ctx, member.NodeId, &pb.Request{Body: &pb.Request_Claim{Claim: request}})
+				require.NoError(t, err)
+				rowCount += len(response.Claim.GetRows())
+			}
+			return rowCount
+		}
+
+		require.Equal(t, 1, countClaimedRows(&pb.ClaimRequest{Observer: "application"}))
+		require.Zero(t, countClaimedRows(&pb.ClaimRequest{Observer: linkindex.ObserverName, Timestamp: f.allocateTimestamp()}))
+		require.Zero(t, countClaimedRows(&pb.ClaimRequest{Observer: linkindex.ObserverName}))
+		require.Equal(t, 1, countClaimedRows(&pb.ClaimRequest{Observer: linkindex.ObserverName, MaxClusterVersion: migration.MaxClusterVersion}))
 	})
 }

@@ -3,36 +3,25 @@ package upgrade
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-const (
-	// maxNamedNodeCount bounds the nodes that an error names.
-	maxNamedNodeCount = 10
-	// linkObserverName is linkindex.ObserverName. From digestVersion on, its workers must write
-	// the digest of each page that a block erases.
-	linkObserverName = "links"
-	digestVersion    = 8
-)
+// maxNamedNodeCount bounds the nodes that an error names.
+const maxNamedNodeCount = 10
 
-// IsWorkerOutdated reports whether a worker with usage must not run observer at clusterVersion.
-func IsWorkerOutdated(observer string, usage *pb.ProcessUsage, clusterVersion uint32) bool {
-	return observer == linkObserverName && getMaxVersion(usage) < min(clusterVersion, digestVersion)
-}
-
-// listOutdatedWorkers returns the workers of the link index if none of them may run it at clusterVersion.
-func listOutdatedWorkers(workers []*pb.WorkerStatus, clusterVersion uint32) (outdatedWorkers []*pb.WorkerStatus) {
+// listOutdatedWorkers returns the workers of each observer that none of them may run at clusterVersion.
+func listOutdatedWorkers(workers []*pb.WorkerStatus, requirements migration.WorkerRequirements, clusterVersion uint32) []*pb.WorkerStatus {
+	hasUsableWorker := map[string]bool{}
 	for _, worker := range workers {
-		if IsWorkerOutdated(worker.Observer, worker.Usage, clusterVersion) {
-			outdatedWorkers = append(outdatedWorkers, worker)
-		} else if worker.Observer == linkObserverName {
-			return nil
+		if !requirements.IsWorkerOutdated(worker.Observer, getMaxVersion(worker.Usage), clusterVersion) {
+			hasUsableWorker[worker.Observer] = true
 		}
 	}
-	return outdatedWorkers
+	return slices.DeleteFunc(slices.Clone(workers), func(worker *pb.WorkerStatus) bool { return hasUsableWorker[worker.Observer] })
 }
 
 // SelectInitialVersion returns the version of a new cluster: the greatest that all coordinators support.
@@ -46,9 +35,9 @@ func SelectInitialVersion(coordinators []*pb.CoordinatorStatus) uint32 {
 
 // SelectFinalVersion returns the greatest version of the coordinators and the running stores. It
 // fails if one of them or a gateway lacks that version, or a coordinator is down, or if that version
-// would leave the link index without any of its workers. A store that is down is not waited for: it
+// would leave an observer without any of its workers. A store that is down is not waited for: it
 // exits at its return until it is upgraded.
-func SelectFinalVersion(cluster *pb.ClusterStatus) (uint32, error) {
+func SelectFinalVersion(cluster *pb.ClusterStatus, requirements migration.WorkerRequirements) (uint32, error) {
 	type node struct {
 		name       string
 		maxVersion uint32
@@ -79,7 +68,7 @@ func SelectFinalVersion(cluster *pb.ClusterStatus) (uint32, error) {
 			obstacles = append(obstacles, fmt.Sprintf("%s supports only version %d", n.name, n.maxVersion))
 		}
 	}
-	for _, worker := range listOutdatedWorkers(cluster.Workers, version) {
+	for _, worker := range listOutdatedWorkers(cluster.Workers, requirements, version) {
 		obstacles = append(obstacles, fmt.Sprintf("worker %s supports only version %d and would stop indexing (upgrade or add one worker)", worker.Name, getMaxVersion(worker.Usage)))
 	}
 	if len(obstacles) == 0 {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/internal/cli/workerversion"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -30,7 +31,7 @@ func TestFinalVersionNeedsAllCoordinatorsAndRunningStores(t *testing.T) {
 			History:      &pb.History{ClusterVersion: 7},
 			Coordinators: []*pb.CoordinatorStatus{{Address: "c", State: testCase.coordinatorState, Usage: newUsage(testCase.coordinatorVersion)}},
 			Stores:       []*pb.StoreStatus{{Store: &pb.StoreRecord{Name: "s"}, State: testCase.storeState, Usage: newUsage(testCase.storeVersion)}},
-		})
+		}, workerversion.GetRequirements())
 		require.Equal(t, testCase.expectedVersion, version, "%+v", testCase)
 		if testCase.expectedError != "" {
 			require.ErrorContains(t, err, testCase.expectedError)
@@ -48,12 +49,12 @@ func TestFinalVersionNeedsGatewaysButNoWorkers(t *testing.T) {
 		Workers:      []*pb.WorkerStatus{oldWorker, {Name: "new", Usage: &pb.ProcessUsage{Build: newBuild}}},
 		Gateways:     []*pb.GatewayReport{{Name: "old", Build: oldBuild}, {Name: "new", Build: newBuild}},
 	}
-	_, err := SelectFinalVersion(cluster)
+	_, err := SelectFinalVersion(cluster, workerversion.GetRequirements())
 	require.EqualError(t, err, "cluster version 8 needs all coordinators and all running stores and gateways: gateway old supports only version 7")
 
 	// Workers and gateways do not raise the version.
 	coordinator.Usage.Build = oldBuild
-	version, err := SelectFinalVersion(cluster)
+	version, err := SelectFinalVersion(cluster, workerversion.GetRequirements())
 	require.NoError(t, err)
 	require.EqualValues(t, 7, version)
 }
@@ -65,11 +66,11 @@ func TestFinalVersionLeavesAWorkerOfTheLinkIndex(t *testing.T) {
 		Coordinators: []*pb.CoordinatorStatus{{Address: "c", State: "leader", Usage: newUsage}},
 		Workers:      []*pb.WorkerStatus{{Name: "old", Observer: "links"}, {Name: "old", Observer: "application"}, {Name: "new", Observer: "application", Usage: newUsage}},
 	}
-	_, err := SelectFinalVersion(cluster)
+	_, err := SelectFinalVersion(cluster, workerversion.GetRequirements())
 	require.ErrorContains(t, err, "worker old supports only version 7")
 
 	cluster.Workers = append(cluster.Workers, &pb.WorkerStatus{Name: "new", Observer: "links", Usage: newUsage})
-	version, err := SelectFinalVersion(cluster)
+	version, err := SelectFinalVersion(cluster, workerversion.GetRequirements())
 	require.NoError(t, err)
 	require.EqualValues(t, 8, version)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/store/events"
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/internal/store/notification"
@@ -19,6 +20,14 @@ import (
 
 // ClaimRows waits for a batch until the call's deadline.
 func (d *Dispatcher) ClaimRows(c leader.Call, request *pb.ClaimRequest) *pb.ClaimResponse {
+	// A worker keeps its assignment while it reaches no coordinator.
+	if d.Leaders.IsWorkerOutdated(request.Observer, request.MaxClusterVersion) {
+		if request.Timestamp == 0 {
+			// The worker repeats such a request without a delay.
+			_ = rpc.Sleep(c.Context, time.Until(c.Deadline))
+		}
+		return nil
+	}
 	if request.Timestamp != 0 {
 		return d.claimRowsWithCells(c, request)
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cutwater/cutwater/internal/admission"
+	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
@@ -37,6 +38,9 @@ type Config struct {
 	Logger    *slog.Logger
 	// ConfirmAll is the method of multiraft.Host.
 	ConfirmAll func([]multiraft.Confirmation)
+	// GetClusterVersion returns the greatest that the store has learned from a shard or a coordinator.
+	GetClusterVersion  func() uint32
+	WorkerRequirements migration.WorkerRequirements
 }
 
 // Set finds the leaders of one store, and runs the periodic work that they share.
