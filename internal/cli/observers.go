@@ -36,20 +36,35 @@ func printObservers(ctx context.Context, connection *connection, _ []string) err
 	})
 }
 
+func describeWorkers(status *api.StatusResponse, workerCount int) string {
+	switch {
+	case workerCount > 0:
+		return formatCount(workerCount, "worker")
+	case status.Cluster.IsLeaderNew:
+		return "no worker has reported to the new leader of the coordinators yet"
+	default:
+		return "no worker is running"
+	}
+}
+
+func describeIndexWorkers(status *api.StatusResponse) string {
+	countIndexWorkers := func(workers []admin.WorkerStatus) int {
+		return len(slices.DeleteFunc(slices.Clone(workers), func(worker admin.WorkerStatus) bool { return worker.Observer != linkindex.ObserverName }))
+	}
+	workerCount, outdatedCount := countIndexWorkers(status.Cluster.Workers), countIndexWorkers(status.Cluster.OutdatedWorkers)
+	if outdatedCount == 0 {
+		return describeWorkers(status, workerCount)
+	}
+	description := formatCount(outdatedCount, "worker") + " idle until upgraded"
+	if workerCount > 0 {
+		description = formatCount(workerCount, "worker") + ", " + description
+	}
+	return description
+}
+
 // addObserverRows adds the workers of the link index, and every other observer, to the summary of status.
 func addObserverRows(rows table, status *api.StatusResponse) {
-	describeWorkers := func(workerCount int) string {
-		switch {
-		case workerCount > 0:
-			return formatCount(workerCount, "worker")
-		case status.Cluster.IsLeaderNew:
-			return "no worker has reported to the new leader of the coordinators yet"
-		default:
-			return "no worker is running"
-		}
-	}
-	indexWorkers := slices.DeleteFunc(slices.Clone(status.Cluster.Workers), func(worker admin.WorkerStatus) bool { return worker.Observer != linkindex.ObserverName })
-	rows.addRow("workers", describeWorkers(len(indexWorkers)))
+	rows.addRow("workers", describeIndexWorkers(status))
 	if status.ObserversError != "" {
 		rows.addRow("observers", "unknown: "+status.ObserversError)
 	}
@@ -58,7 +73,7 @@ func addObserverRows(rows table, status *api.StatusResponse) {
 		if other.Error == "" {
 			progress += fmt.Sprintf(", backlog %s, %d quarantined", formatCount(other.Backlog, "row"), other.QuarantinedCount)
 		}
-		rows.addRow("observer", fmt.Sprintf("%s: %s, %s", other.Name, progress, describeWorkers(*other.WorkerCount)))
+		rows.addRow("observer", fmt.Sprintf("%s: %s, %s", other.Name, progress, describeWorkers(status, *other.WorkerCount)))
 		if other.BlockedCause != "" {
 			rows.addRow("observer", fmt.Sprintf("%s: %s blocked, one by: %s", other.Name, formatCount(other.BlockedCount, "row"), other.BlockedCause))
 		}

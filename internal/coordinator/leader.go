@@ -35,10 +35,12 @@ type leader struct {
 	balancer     *balancer.Balancer
 	workers      assignment.Table
 	linkFaults   linkFaults
-	gateways     gatewayTable
+	gateways     reportTable[*pb.GatewayReport]
 	recorder     *recorder.Recorder
 	// operatorMutex serializes the calls of callWithCompleteStatus.
 	operatorMutex queue.LongMutex
+	// outdatedWorkers has the workers to which AssignStores gives no stores because of their release.
+	outdatedWorkers reportTable[*pb.WorkerStatus]
 	// outdatedWorkerLogTime is when AssignStores last logged an outdated worker.
 	outdatedWorkerLogTime atomic.Pointer[time.Time]
 }

@@ -57,6 +57,8 @@ func (s server) AssignStores(_ context.Context, request *pb.AssignmentRequest) (
 	if version := l.term.State.GetClusterVersion(); s.node.WorkerRequirements.IsWorkerOutdated(request.Observer, request.Usage.GetBuild().GetMaxClusterVersion(), version) {
 		// An error would end the worker's program, which may also run other observers.
 		l.workers.Assign(&pb.AssignmentRequest{WorkerId: request.WorkerId, Observer: request.Observer, IsLeaving: true}, assignment.Stores{}, time.Now())
+		worker := &pb.WorkerStatus{Name: request.WorkerName, Observer: request.Observer, Usage: request.Usage}
+		l.outdatedWorkers.putReport(worker.Name+" "+worker.Observer, worker, outdatedWorkerDelay)
 		if last := l.outdatedWorkerLogTime.Load(); last == nil || time.Since(*last) >= outdatedWorkerLogInterval {
 			l.outdatedWorkerLogTime.Store(new(time.Now()))
 			l.term.Logger.Warn("worker is assigned no stores until it is upgraded", "worker", request.WorkerName, "observer", request.Observer, "release", request.Usage.GetBuild().GetRelease(), "cluster_version", version)

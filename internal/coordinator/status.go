@@ -54,8 +54,8 @@ func (c *coordinator) buildStatus(l *leader) *pb.ClusterStatus {
 	cluster.ImportedRestoreTimestamp = l.term.State.GetImportedRestoreTimestamp()
 	cluster.CoordinatorMembership, cluster.ReplicaCount = l.term.State.GetMembership(), uint32(c.config.ReplicaCount)
 	cluster.IsLeaderNew, cluster.TimestampDelayMs = l.term.IsNew(), l.oracle.GetTimestampDelay().Milliseconds()
-	cluster.LinkFaults = l.linkFaults.listFaults(time.Now())
-	cluster.Gateways, cluster.MaintenanceWindows = l.gateways.listGateways(time.Now()), l.term.State.ListMaintenanceWindows(l.term.Clock())
+	cluster.LinkFaults, cluster.OutdatedWorkers = l.linkFaults.listFaults(time.Now()), l.outdatedWorkers.listReports(time.Now())
+	cluster.Gateways, cluster.MaintenanceWindows = l.gateways.listReports(time.Now()), l.term.State.ListMaintenanceWindows(l.term.Clock())
 	stores, hasReplicas := l.term.State.GetDirectory().GetStores(), directory.CollectMemberNodeIDs(cluster.Shards)
 	cluster.Stores = listUnknownStores(stores, hasReplicas)
 	for _, store := range stores {

@@ -2647,6 +2647,7 @@ components:
         refresh_after_ms: {$ref: "#/components/schemas/Count", description: The time until a request takes the next sample.}
         samples: {type: array, items: {$ref: "#/components/schemas/Sample"}, description: In time order.}
         workers: {type: array, items: {$ref: "#/components/schemas/WorkerStatus"}, description: Those of the link index.}
+        outdated_workers: {type: array, items: {$ref: "#/components/schemas/WorkerStatus"}, description: Idle until upgraded. Absent if there are none.}
         coordinators: {type: array, items: {$ref: "#/components/schemas/CoordinatorStatus"}}
         stores:
           type: array
@@ -2694,6 +2695,7 @@ components:
             stores: {type: array, items: {$ref: "#/components/schemas/StoreStatus"}}
             shards: {type: array, items: {$ref: "#/components/schemas/ShardStatus"}}
             workers: {type: array, items: {$ref: "#/components/schemas/WorkerStatus"}}
+            outdated_workers: {type: array, items: {$ref: "#/components/schemas/WorkerStatus"}, description: Idle until upgraded. Absent if there are none.}
             leader_is_new: {type: boolean, description: The coordinators' leader may not have heard from every store and worker yet.}
             link_faults: {type: array, items: {$ref: "#/components/schemas/LinkFault"}}
             safe_point: {$ref: "#/components/schemas/Timestamp", description: The oldest timestamp that can still be read.}

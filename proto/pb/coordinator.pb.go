@@ -2813,9 +2813,11 @@ type ClusterStatus struct {
 	// How far the timestamp limit holds new timestamps behind the leader's clock.
 	TimestampDelayMs int64 `protobuf:"varint,840,opt,name=timestamp_delay_ms,json=timestampDelayMs,proto3" json:"timestamp_delay_ms,omitempty"`
 	// The leader's --replicas. Zero is unknown.
-	ReplicaCount  uint32 `protobuf:"varint,841,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReplicaCount uint32 `protobuf:"varint,841,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// Those that are assigned no stores until they are upgraded. workers omits them.
+	OutdatedWorkers []*WorkerStatus `protobuf:"bytes,11,rep,name=outdated_workers,json=outdatedWorkers,proto3" json:"outdated_workers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -2958,6 +2960,13 @@ func (x *ClusterStatus) GetReplicaCount() uint32 {
 		return x.ReplicaCount
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetOutdatedWorkers() []*WorkerStatus {
+	if x != nil {
+		return x.OutdatedWorkers
+	}
+	return nil
 }
 
 type WorkerStatus struct {
@@ -4628,7 +4637,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\fwaiting_node\x18\x01 \x01(\tR\vwaitingNode\x12!\n" +
 	"\fmissing_node\x18\x02 \x01(\tR\vmissingNode\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\x16\n" +
-	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\xc3\x06\n" +
+	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\x86\a\n" +
 	"\rClusterStatus\x12?\n" +
 	"\fcoordinators\x18\x01 \x03(\v2\x1b.cutwater.CoordinatorStatusR\fcoordinators\x12-\n" +
 	"\x06stores\x18\x02 \x03(\v2\x15.cutwater.StoreStatusR\x06stores\x12-\n" +
@@ -4648,7 +4657,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x13maintenance_windows\x18\x90\x03 \x03(\v2\x1b.cutwater.MaintenanceWindowR\x12maintenanceWindows\x124\n" +
 	"\bgateways\x18\x91\x03 \x03(\v2\x17.cutwater.GatewayReportR\bgateways\x12-\n" +
 	"\x12timestamp_delay_ms\x18\xc8\x06 \x01(\x03R\x10timestampDelayMs\x12$\n" +
-	"\rreplica_count\x18\xc9\x06 \x01(\rR\freplicaCount\"\xcf\x01\n" +
+	"\rreplica_count\x18\xc9\x06 \x01(\rR\freplicaCount\x12A\n" +
+	"\x10outdated_workers\x18\v \x03(\v2\x16.cutwater.WorkerStatusR\x0foutdatedWorkers\"\xcf\x01\n" +
 	"\fWorkerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bobserver\x18\x02 \x01(\tR\bobserver\x12\x1f\n" +
@@ -4979,106 +4989,107 @@ var file_cutwater_coordinator_proto_depIdxs = []int32{
 	63,  // 50: cutwater.ClusterStatus.coordinator_membership:type_name -> cutwater.Membership
 	66,  // 51: cutwater.ClusterStatus.maintenance_windows:type_name -> cutwater.MaintenanceWindow
 	67,  // 52: cutwater.ClusterStatus.gateways:type_name -> cutwater.GatewayReport
-	3,   // 53: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
-	3,   // 54: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	4,   // 55: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	52,  // 56: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	12,  // 57: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
-	3,   // 58: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	11,  // 59: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	63,  // 60: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	7,   // 61: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	62,  // 62: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	62,  // 63: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	53,  // 64: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
-	39,  // 65: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
-	68,  // 66: cutwater.CoordinatorState.timelines:type_name -> cutwater.Timeline
-	69,  // 67: cutwater.CoordinatorState.legacy_epochs:type_name -> cutwater.LegacyEpoch
-	70,  // 68: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
-	62,  // 69: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
-	38,  // 70: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
-	66,  // 71: cutwater.CoordinatorState.maintenance_windows:type_name -> cutwater.MaintenanceWindow
-	71,  // 72: cutwater.CoordinatorState.event_log:type_name -> cutwater.EventLog
-	44,  // 73: cutwater.CoordinatorState.store_outages:type_name -> cutwater.StoreOutages
-	54,  // 74: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
-	55,  // 75: cutwater.CollectorState.feeds:type_name -> cutwater.CollectorState.Feed
-	19,  // 76: cutwater.CollectorState.inherited_leases:type_name -> cutwater.PinRequest
-	4,   // 77: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	62,  // 78: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	62,  // 79: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	72,  // 80: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
-	39,  // 81: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	68,  // 82: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
-	68,  // 83: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
-	69,  // 84: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
-	62,  // 85: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
-	38,  // 86: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
-	66,  // 87: cutwater.CoordinatorCommand.maintenance_window:type_name -> cutwater.MaintenanceWindow
-	71,  // 88: cutwater.CoordinatorCommand.event_log:type_name -> cutwater.EventLog
-	44,  // 89: cutwater.CoordinatorCommand.store_outages:type_name -> cutwater.StoreOutages
-	56,  // 90: cutwater.StoreOutages.durations_ms:type_name -> cutwater.StoreOutages.DurationsMsEntry
-	43,  // 91: cutwater.HeartbeatRequest.LaggingVotersEntry.value:type_name -> cutwater.ShardIdList
-	73,  // 92: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
-	54,  // 93: cutwater.CollectorState.Feed.position:type_name -> cutwater.CollectorState.Sample
-	1,   // 94: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	74,  // 95: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	8,   // 96: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	1,   // 97: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	41,  // 98: cutwater.Coordinator.ForecastRows:input_type -> cutwater.RowForecast
-	14,  // 99: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	16,  // 100: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	19,  // 101: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	75,  // 102: cutwater.Coordinator.UpdateFeeds:input_type -> cutwater.FeedRequest
-	20,  // 103: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	68,  // 104: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
-	76,  // 105: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
-	21,  // 106: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	22,  // 107: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	24,  // 108: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	23,  // 109: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
-	72,  // 110: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
-	26,  // 111: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
-	1,   // 112: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
-	77,  // 113: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	28,  // 114: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	1,   // 115: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	1,   // 116: cutwater.Coordinator.FinalizeUpgrade:input_type -> cutwater.Empty
-	78,  // 117: cutwater.Coordinator.SetMaintenance:input_type -> cutwater.MaintenanceRequest
-	79,  // 118: cutwater.Coordinator.RecordEvent:input_type -> cutwater.Event
-	80,  // 119: cutwater.Coordinator.ListEvents:input_type -> cutwater.ListEventsRequest
-	67,  // 120: cutwater.Coordinator.ReportGateway:input_type -> cutwater.GatewayReport
-	2,   // 121: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	81,  // 122: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	9,   // 123: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	10,  // 124: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	42,  // 125: cutwater.Coordinator.ForecastRows:output_type -> cutwater.ForecastStatus
-	15,  // 126: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	18,  // 127: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	1,   // 128: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	82,  // 129: cutwater.Coordinator.UpdateFeeds:output_type -> cutwater.FeedResponse
-	1,   // 130: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	1,   // 131: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
-	83,  // 132: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
-	1,   // 133: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	1,   // 134: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	25,  // 135: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	1,   // 136: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
-	84,  // 137: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
-	26,  // 138: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
-	27,  // 139: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
-	1,   // 140: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	29,  // 141: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	32,  // 142: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	1,   // 143: cutwater.Coordinator.FinalizeUpgrade:output_type -> cutwater.Empty
-	1,   // 144: cutwater.Coordinator.SetMaintenance:output_type -> cutwater.Empty
-	1,   // 145: cutwater.Coordinator.RecordEvent:output_type -> cutwater.Empty
-	71,  // 146: cutwater.Coordinator.ListEvents:output_type -> cutwater.EventLog
-	1,   // 147: cutwater.Coordinator.ReportGateway:output_type -> cutwater.Empty
-	121, // [121:148] is the sub-list for method output_type
-	94,  // [94:121] is the sub-list for method input_type
-	94,  // [94:94] is the sub-list for extension type_name
-	94,  // [94:94] is the sub-list for extension extendee
-	0,   // [0:94] is the sub-list for field type_name
+	33,  // 53: cutwater.ClusterStatus.outdated_workers:type_name -> cutwater.WorkerStatus
+	3,   // 54: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	3,   // 55: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	4,   // 56: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	52,  // 57: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	12,  // 58: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
+	3,   // 59: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	11,  // 60: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	63,  // 61: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	7,   // 62: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	62,  // 63: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	62,  // 64: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	53,  // 65: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
+	39,  // 66: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	68,  // 67: cutwater.CoordinatorState.timelines:type_name -> cutwater.Timeline
+	69,  // 68: cutwater.CoordinatorState.legacy_epochs:type_name -> cutwater.LegacyEpoch
+	70,  // 69: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
+	62,  // 70: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
+	38,  // 71: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
+	66,  // 72: cutwater.CoordinatorState.maintenance_windows:type_name -> cutwater.MaintenanceWindow
+	71,  // 73: cutwater.CoordinatorState.event_log:type_name -> cutwater.EventLog
+	44,  // 74: cutwater.CoordinatorState.store_outages:type_name -> cutwater.StoreOutages
+	54,  // 75: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
+	55,  // 76: cutwater.CollectorState.feeds:type_name -> cutwater.CollectorState.Feed
+	19,  // 77: cutwater.CollectorState.inherited_leases:type_name -> cutwater.PinRequest
+	4,   // 78: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	62,  // 79: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	62,  // 80: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	72,  // 81: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
+	39,  // 82: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	68,  // 83: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
+	68,  // 84: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
+	69,  // 85: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
+	62,  // 86: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
+	38,  // 87: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
+	66,  // 88: cutwater.CoordinatorCommand.maintenance_window:type_name -> cutwater.MaintenanceWindow
+	71,  // 89: cutwater.CoordinatorCommand.event_log:type_name -> cutwater.EventLog
+	44,  // 90: cutwater.CoordinatorCommand.store_outages:type_name -> cutwater.StoreOutages
+	56,  // 91: cutwater.StoreOutages.durations_ms:type_name -> cutwater.StoreOutages.DurationsMsEntry
+	43,  // 92: cutwater.HeartbeatRequest.LaggingVotersEntry.value:type_name -> cutwater.ShardIdList
+	73,  // 93: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
+	54,  // 94: cutwater.CollectorState.Feed.position:type_name -> cutwater.CollectorState.Sample
+	1,   // 95: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	74,  // 96: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	8,   // 97: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,   // 98: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	41,  // 99: cutwater.Coordinator.ForecastRows:input_type -> cutwater.RowForecast
+	14,  // 100: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	16,  // 101: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	19,  // 102: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	75,  // 103: cutwater.Coordinator.UpdateFeeds:input_type -> cutwater.FeedRequest
+	20,  // 104: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	68,  // 105: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
+	76,  // 106: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
+	21,  // 107: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	22,  // 108: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	24,  // 109: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	23,  // 110: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
+	72,  // 111: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
+	26,  // 112: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
+	1,   // 113: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
+	77,  // 114: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	28,  // 115: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,   // 116: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	1,   // 117: cutwater.Coordinator.FinalizeUpgrade:input_type -> cutwater.Empty
+	78,  // 118: cutwater.Coordinator.SetMaintenance:input_type -> cutwater.MaintenanceRequest
+	79,  // 119: cutwater.Coordinator.RecordEvent:input_type -> cutwater.Event
+	80,  // 120: cutwater.Coordinator.ListEvents:input_type -> cutwater.ListEventsRequest
+	67,  // 121: cutwater.Coordinator.ReportGateway:input_type -> cutwater.GatewayReport
+	2,   // 122: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	81,  // 123: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	9,   // 124: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	10,  // 125: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	42,  // 126: cutwater.Coordinator.ForecastRows:output_type -> cutwater.ForecastStatus
+	15,  // 127: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	18,  // 128: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,   // 129: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	82,  // 130: cutwater.Coordinator.UpdateFeeds:output_type -> cutwater.FeedResponse
+	1,   // 131: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	1,   // 132: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
+	83,  // 133: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
+	1,   // 134: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,   // 135: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	25,  // 136: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	1,   // 137: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
+	84,  // 138: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
+	26,  // 139: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
+	27,  // 140: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
+	1,   // 141: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	29,  // 142: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	32,  // 143: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	1,   // 144: cutwater.Coordinator.FinalizeUpgrade:output_type -> cutwater.Empty
+	1,   // 145: cutwater.Coordinator.SetMaintenance:output_type -> cutwater.Empty
+	1,   // 146: cutwater.Coordinator.RecordEvent:output_type -> cutwater.Empty
+	71,  // 147: cutwater.Coordinator.ListEvents:output_type -> cutwater.EventLog
+	1,   // 148: cutwater.Coordinator.ReportGateway:output_type -> cutwater.Empty
+	122, // [122:149] is the sub-list for method output_type
+	95,  // [95:122] is the sub-list for method input_type
+	95,  // [95:95] is the sub-list for extension type_name
+	95,  // [95:95] is the sub-list for extension extendee
+	0,   // [0:95] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }

@@ -34,6 +34,14 @@ func TestFinalizedClusterAssignsNoPagesToWorkerOfEarlierRelease(t *testing.T) {
 		status, err := admin.New(f.client).GetStatus(f.ctx)
 		require.NoError(t, err)
 		require.Empty(t, status.Workers)
+		require.Len(t, status.OutdatedWorkers, 1)
+		upgradeStatus, err := admin.New(f.client).GetUpgradeStatus(f.ctx)
+		require.NoError(t, err)
+		require.Contains(t, upgradeStatus.Nodes, admin.NodeBuild{Role: "worker", IsRunning: true, MaxClusterVersion: migration.FirstClusterVersion})
+		f.waitUntil("the report of the outdated worker has expired", func() bool {
+			status, err := admin.New(f.client).GetStatus(f.ctx)
+			return err == nil && len(status.OutdatedWorkers) == 0
+		})
 
 		require.NotEmpty(t, requestStores(1, "application", migration.FirstClusterVersion).StoreNodeIds)
 		require.NotEmpty(t, requestStores(2, linkindex.ObserverName, migration.MaxClusterVersion).StoreNodeIds)
