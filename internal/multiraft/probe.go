@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"time"
+
 	"github.com/cutwater/cutwater/internal/multiraft/replica"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -37,6 +39,9 @@ func (g *Group) ConfirmLeadership(term uint64) error {
 func (g *Group) ConfirmTerm(term uint64) error {
 	return g.awaitConfirmation(g.replica.ConfirmTerm, term)
 }
+
+// GetLastPeerStreamOpen returns when a peer last began to send to this node over a new stream.
+func (g *Group) GetLastPeerStreamOpen() time.Time { return g.host.transport.GetLastStreamOpen() }
 
 // ConfirmQuorum is ConfirmTerm without the CommitRegistry, for a caller that must work while that is unavailable.
 func (g *Group) ConfirmQuorum(term uint64) error {

@@ -55,6 +55,9 @@ func (s *Service) Deliver(stream grpc.ClientStreamingServer[pb.RaftBatch, pb.Raf
 		if err != nil {
 			return err
 		}
+		if peerNodeID == 0 {
+			host.transport.RecordStreamOpen()
+		}
 		peerNodeID = batch.FromNodeId
 		host.transport.RecordReceipt(batch)
 		if batch.HasReceived && s.OnAnswer != nil {

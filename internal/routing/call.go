@@ -42,12 +42,17 @@ func (r *Router) Call(ctx context.Context, start []byte, build func(shardEnd []b
 
 // continueCall is Call. If attempt is not nil, it is the finished first attempt.
 func (r *Router) continueCall(ctx context.Context, start []byte, build func(shardEnd []byte) *pb.Request, attempt *exchange) (*pb.Response, error) {
-	backoff, hasBeenPending := newBackoff(), false
+	backoff := newBackoff()
+	var lastPending *pb.Failure
 	getContextError := func() error {
-		if hasBeenPending {
+		switch {
+		case lastPending == nil:
+			return context.Cause(ctx)
+		case lastPending.Message == pb.ErrPending.Message:
 			return fmt.Errorf("%w: %w", ErrPending, context.Cause(ctx))
+		default:
+			return fmt.Errorf("%w (%s): %w", ErrPending, lastPending.Message, context.Cause(ctx))
 		}
-		return context.Cause(ctx)
 	}
 	for failureCount := 0; ; attempt = nil {
 		if attempt == nil {
@@ -64,7 +69,7 @@ func (r *Router) continueCall(ctx context.Context, start []byte, build func(shar
 		case ctx.Err() != nil && err != nil && !isFailure:
 			return nil, fmt.Errorf("call shard %d: %w", route.shard.Id, getContextError())
 		case failure.GetCode() == pb.Failure_PENDING:
-			hasBeenPending, backoff.Max = true, getMaxPollInterval(ctx)
+			lastPending, backoff.Max = failure, getMaxPollInterval(ctx)
 			route.recordSuccess()
 		case err == nil || (isFailure && failure.Code != pb.Failure_WRONG_STORE):
 			route.recordSuccess()

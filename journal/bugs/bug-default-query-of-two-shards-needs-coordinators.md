@@ -22,7 +22,7 @@ The restart must not undo a takedown. So each leader keeps a *view floor* in mem
 - If a shard's last confirmed timestamp precedes a takedown, the start of the gateway or the start of the first shard's leader, the query still waits for the coordinators.
 - A query that meets a lock from before the floor now needs the coordinators.
 
-**Not changed:** the first shard of a View is confirmed only by its quorum, as [an earlier fix](bug-takedown-skips-unavailable-shard.md) chose. By the code, a leader that resumes from VM snapshots together with a follower starts Views at its old stable timestamp until it reaches the registry. That was not tested.
+**Not changed:** the first shard of a View is confirmed only by its quorum, as [an earlier fix](bug-takedown-skips-unavailable-shard.md) chose. That was [another bug](bug-resumed-quorum-shows-blocked-page.md).
 
 **Still open,** as `query-after-leader-change-needs-coordinators`: a new leader's floor is its first timestamp. If the coordinators fail before another shard has confirmed that, a query of both waits. `TestViewNeedsNoCoordinatorAfterChangeOfLeader` is marked as expected to fail. A fix must replicate the floor in the shard's log, which changes its format and was not built.
 

@@ -48,6 +48,9 @@ type Transport struct {
 	flushID uint64
 	// deliveries maps a node ID to its *delivery.
 	deliveries sync.Map
+	// streamOpenMutex guards lastStreamOpen.
+	streamOpenMutex sync.Mutex
+	lastStreamOpen  time.Time
 }
 
 // Appends have a connection apart from other messages, so that bulk traffic

@@ -15,6 +15,8 @@ type Call struct {
 	// Context ends with Stream.
 	Context context.Context
 	Stream  Stream
+	// StreamOpenTime is when the store accepted Stream.
+	StreamOpenTime time.Time
 	// Deadline is when a waiting request fails with pb.ErrPending.
 	Deadline time.Time
 	// Batch is nil unless the call is a read that shares its goroutine with others.

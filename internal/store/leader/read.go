@@ -61,10 +61,11 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 	if err := validateRead(c, request); err != nil {
 		return nil, err
 	}
-	// A deposed leader would choose a timestamp below a takedown that its successor has confirmed. The
-	// check needs no coordinator, since default queries continue without them.
-	if isViewStart(request) && l.Replica.Group.ConfirmQuorum(l.Term) != nil {
-		return nil, pb.ErrWrongStore
+	call := readCall{c, l}
+	if isViewStart(request) {
+		if err := call.confirmViewStart(); err != nil {
+			return nil, err
+		}
 	}
 	l.reads.mutex.Lock()
 	stable, confirmed := l.reads.stableTimestamp, l.reads.confirmedTimestamp
@@ -80,7 +81,6 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 	if response.Timestamp == 0 {
 		response.Timestamp = max(lockFreeTimestamp, request.PreferredTimestamp)
 	}
-	call := readCall{c, l}
 	confirmed = max(confirmed, l.reads.confirmedBound.Load())
 	if timestamp := max(response.Timestamp, request.PreferredTimestamp); timestamp > confirmed {
 		canRestart := request.ViewFloor != 0 && confirmed >= max(request.ViewFloor, lockFreeTimestamp, request.PreferredTimestamp)

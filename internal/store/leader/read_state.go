@@ -4,6 +4,7 @@ import (
 	"hash/crc32"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/store/concurrency"
@@ -20,6 +21,8 @@ type readState struct {
 	confirmedBound routing.Maximum[uint64]
 	// confirmedViewTimestamp covers no lower timestamp, since it may be of a lost timeline.
 	confirmedViewTimestamp atomic.Uint64
+	// lastUpdateStart is when the latest confirmed update of the stable timestamp requested its timestamp.
+	lastUpdateStart time.Time
 	// viewFloor is pb.ReadResponse.ViewFloor.
 	viewFloor routing.Maximum[uint64]
 	// overdueConfirmationCount counts the confirmations in flight that have exceeded viewConfirmationTimeout.

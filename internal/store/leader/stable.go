@@ -8,13 +8,18 @@ import (
 	"github.com/cutwater/cutwater/internal/queue"
 )
 
+// maxUpdateRequestAge bounds how long the updates of claims replace the periodic ones.
+const maxUpdateRequestAge = time.Second
+
 // RunStableUpdates keeps the stable timestamps moving in the shards where neither a commit
 // nor a claim does.
 func (s *Set) RunStableUpdates() {
+	var startTime time.Time
 	for {
 		select {
 		case <-time.After(s.getStableUpdateDelay()):
-			if s.hasClaimStartedUpdate.Swap(false) {
+			// The update of a claim confirms no new stream, which must not wait for its first View.
+			if s.hasClaimStartedUpdate.Swap(false) && time.Since(startTime) < maxUpdateRequestAge {
 				continue
 			}
 		case <-s.stableSignal:
@@ -26,8 +31,9 @@ func (s *Set) RunStableUpdates() {
 			continue
 		}
 		// If the coordinators keep rejecting the store, its heartbeat stops it.
+		startTime = time.Now()
 		if timestamp, err := s.Router.AllocateTimestamp(s.ctx); err == nil {
-			s.startStableUpdate(leaders, timestamp, 1)
+			s.startStableUpdate(leaders, timestamp, startTime, 1)
 		}
 	}
 }
@@ -39,7 +45,7 @@ func (s *Set) AdvanceStableTimestampsTo(timestamp uint64) <-chan struct{} {
 	stableLeaders := slices.DeleteFunc(slices.Clone(leaders), func(l *Leader) bool { return !l.isFrozen && !l.IsReady() })
 	s.hasClaimStartedUpdate.Store(len(stableLeaders) == len(leaders))
 	// The claims of two observers arrive together, and each needs its own timestamp confirmed.
-	return s.startStableUpdate(stableLeaders, timestamp, 2)
+	return s.startStableUpdate(stableLeaders, timestamp, time.Time{}, 2)
 }
 
 // startStableUpdate advances the stable timestamp of leaders toward timestamp, which must have
@@ -48,7 +54,8 @@ func (s *Set) AdvanceStableTimestampsTo(timestamp uint64) <-chan struct{} {
 // leader's. Leadership is confirmed first, and only then are the locks read: see
 // concurrency.Timestamps. The result is closed once all confirmations have ended. It skips a leader
 // with maxUpdateCount updates in flight, since each further one postpones their quorum.
-func (s *Set) startStableUpdate(leaders []*Leader, timestamp uint64, maxUpdateCount int32) <-chan struct{} {
+// startTime precedes the request for timestamp.
+func (s *Set) startStableUpdate(leaders []*Leader, timestamp uint64, startTime time.Time, maxUpdateCount int32) <-chan struct{} {
 	type result struct {
 		leader *Leader
 		err    error
@@ -68,7 +75,9 @@ func (s *Set) startStableUpdate(leaders []*Leader, timestamp uint64, maxUpdateCo
 		defer close(done)
 		for range confirmations {
 			r := <-results
-			r.leader.AdvanceStableTimestamp(timestamp, r.err == nil)
+			if r.leader.AdvanceStableTimestamp(timestamp, r.err == nil); r.err == nil {
+				r.leader.reads.recordUpdateStart(startTime)
+			}
 		}
 	})
 	return done

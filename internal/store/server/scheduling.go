@@ -67,7 +67,7 @@ func (s *clientStream) startLoneRead(c leader.Call) {
 }
 
 func (s *clientStream) newCall(request *pb.Request, deadline time.Time) leader.Call {
-	return leader.Call{Request: request, Context: s.ctx, Stream: s, Deadline: deadline}
+	return leader.Call{Request: request, Context: s.ctx, Stream: s, StreamOpenTime: s.openTime, Deadline: deadline}
 }
 
 func isSmallWrite(request *pb.Request) bool {

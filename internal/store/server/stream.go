@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -27,7 +28,8 @@ const (
 
 // clientStream is the state of one Execute stream.
 type clientStream struct {
-	server *Server
+	server   *Server
+	openTime time.Time
 	// ctx ends with the stream.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -49,7 +51,7 @@ type clientStream struct {
 // Execute implements pb.StoreServer.
 func (s *Server) Execute(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.ResponseBatch]) error {
 	ctx, cancel := context.WithCancel(transport.Context())
-	stream := &clientStream{server: s, budget: s.Admission.OpenStreamBudget(), ctx: ctx, cancel: cancel, responses: queue.New[*pb.Response](), sentSignal: make(chan struct{}, 1)}
+	stream := &clientStream{server: s, openTime: time.Now(), budget: s.Admission.OpenStreamBudget(), ctx: ctx, cancel: cancel, responses: queue.New[*pb.Response](), sentSignal: make(chan struct{}, 1)}
 	stream.send, stream.sendSlot = transport.Send, make(chan struct{}, 1)
 	stream.pool = queue.NewGoroutinePool(ctx, maxIdleGoroutines)
 	stream.keepAlive = newKeepAliveTimer(func() bool { return stream.isReceiving.Load() || stream.pendingCount.Load() > 0 })

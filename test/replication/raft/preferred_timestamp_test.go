@@ -57,6 +57,8 @@ func TestLeaderStartsViewsWithoutCoordinators(t *testing.T) {
 		f.SetCell(fixture.LeftRow, "value")
 		// The router learns the leader.
 		require.NoError(t, f.CallRow(fixture.LeftRow, fixture.NewRead(fixture.LeftRow, 0)))
+		// An update of the stable timestamp follows the new stream.
+		time.Sleep(time.Second)
 		for _, node := range f.CoordinatorNodes {
 			node.Stop()
 		}

@@ -18,6 +18,9 @@ import (
 func startViewFixture(t *testing.T) *fixture.Fixture {
 	f := fixture.Start(t, clustertest.Options{})
 	f.SplitShard(fixture.RightRow)
+	// The first View on a new stream needs the coordinators, so the client connects to each store now.
+	f.TransferLeader(fixture.LeftRow, f.StoreNodes[2])
+	f.SetCell(fixture.LeftRow, "left")
 	f.TransferLeader(fixture.LeftRow, f.StoreNodes[0])
 	f.TransferLeader(fixture.RightRow, f.StoreNodes[1])
 	f.SetCell(fixture.LeftRow, "left")
