@@ -174,20 +174,25 @@ class Transport:
     def fetch_json(self, method: str, path: str, parameters: Mapping[str, object], body: bytes | None = None, headers: Mapping[str, str] | None = None) -> Any:
         """Send a request that is safe to repeat, with retries. A body that a proxy may have rejected as too large is sent in parts."""
         backoff, parameters = Backoff(self.retry_timeout_seconds), {"timeout": SERVER_TIMEOUT, **parameters}
-        sender_id: str | None = None
+        sender_id, uses_parts, requires_parts = uuid.uuid4().hex, False, False
         while True:
             try:
-                if body and sender_id:
+                if body and uses_parts:
                     return self._send_parts(method, path, parameters, body, headers or {}, sender_id)
                 with self._open_response(method, path, parameters, body, headers) as response:
                     return json.loads(response.read())
             except CutwaterError as error:
-                is_too_large = (error.code, error.status) == ("http_error", 413)
-                # If a proxy closes a TLS connection before the whole body is written, its 413 is never read.
-                if not sender_id and len(body or b"") > MAX_REQUEST_BYTES and (is_too_large or error.code == "unreachable"):
-                    sender_id = uuid.uuid4().hex
-                    if is_too_large:
+                if uses_parts and not requires_parts and error.status == 429:
+                    # A gateway has less capacity for parts than for whole bodies, and there may be no proxy.
+                    uses_parts = False
+                    continue
+                if not uses_parts and len(body or b"") > MAX_REQUEST_BYTES:
+                    if (error.code, error.status) == ("http_error", 413):
+                        uses_parts = requires_parts = True
                         continue
+                    # If a proxy closes a TLS connection before the whole body is written, its 413 is never read.
+                    is_connect_error = isinstance(error.__cause__, urllib3.exceptions.NewConnectionError | urllib3.exceptions.ConnectTimeoutError)
+                    uses_parts = error.code == "unreachable" and not is_connect_error
                 backoff.wait_or_raise(error)
 
     def stream_lines(self, path: str, parameters: Mapping[str, object]) -> Iterator[Any]:

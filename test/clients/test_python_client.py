@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import http.server
+import io
 import json
 import multiprocessing
 import os
@@ -19,7 +20,9 @@ from pathlib import Path
 from unittest import mock
 
 import tantivy
+import urllib3
 from cutwater import Client, CutwaterError, RejectedRecordsError
+from cutwater.transport import Transport
 from local_cluster import BINARY_PATH, COMMAND_TIMEOUT_SECONDS, REPOSITORY_ROOT, Cluster, run_cluster
 
 sys.path.append(str(REPOSITORY_ROOT / "examples" / "search"))
@@ -28,6 +31,11 @@ import anchor_search
 
 def build_page(url: str, *targets: str) -> dict[str, object]:
     return {"url": url, "fetched_at": "2020-01-01T00:00:00Z", "content_hash": "h", "links": [{"url": target, "anchor": "zürich tram"} for target in targets]}
+
+
+def build_response(status: int) -> urllib3.HTTPResponse:
+    body = b'{"error": {"code": "overloaded", "message": ""}}' if status == 429 else b"{}"
+    return urllib3.HTTPResponse(io.BytesIO(body), status=status, preload_content=False)
 
 
 def get_timestamp(token: str | None) -> int:
@@ -224,6 +232,24 @@ class ClientTest(unittest.TestCase):
         with run_limiting_proxy(self.cluster.endpoint, [], sends_413=False) as endpoint:
             result = Client(endpoint).ingest_changes([build_page("http://lost-status.com/") | {"unknown": "x" * (1 << 20)}])
         self.assertEqual(result["committed"], 1)
+
+    def test_refused_connection_does_not_select_parts(self) -> None:
+        refusal = urllib3.exceptions.NewConnectionError(mock.Mock(), "connection refused")
+        self.assertEqual(self.list_part_usage([refusal]), [False, False])
+
+    def test_whole_body_is_sent_again_if_parts_get_429_without_413(self) -> None:
+        responses = [urllib3.exceptions.ProtocolError("connection reset"), build_response(429)]
+        self.assertEqual(self.list_part_usage(responses), [False, True, False])
+
+    def test_parts_are_sent_again_if_they_get_429_after_413(self) -> None:
+        self.assertEqual(self.list_part_usage([build_response(413), build_response(429)]), [False, True, True])
+
+    def list_part_usage(self, failures: list[object]) -> list[bool]:
+        """Return whether each request for a large body was a part. The request after failures succeeds."""
+        responses = [*failures, build_response(200)]
+        with mock.patch.object(urllib3.PoolManager, "request", side_effect=responses) as request:
+            Transport(self.cluster.endpoint, None, None, 60).fetch_json("POST", "changes", {}, bytes(1 << 20))
+        return ["Cutwater-Upload-Part" in call.kwargs["headers"] for call in request.call_args_list]
 
     def test_abandoned_upload_does_not_block_its_retry(self) -> None:
         """The page takes over half of the gateway's capacity for uploads, and an abandoned upload expires only after 60 s."""
