@@ -118,7 +118,10 @@ func (r *Resolver) resolveRevisit(stored storedRevisit) (*warc.Record, error) {
 		return nil, err
 	}
 	latestDate := warc.GetLatestOriginalDate(revisit)
-	for _, key := range warc.ListRevisitKeys(revisit) {
+	for keyIndex, key := range warc.ListRevisitKeys(revisit) {
+		if r.HasUnreadInput && (keyIndex > 0 || !warc.IdentifiesRecord(key)) {
+			break // The unread input may have a better original, whose change would only tie with this one's.
+		}
 		ranks, err := r.listRanks(key, latestDate)
 		if err != nil {
 			return nil, err

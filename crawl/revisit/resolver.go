@@ -55,8 +55,8 @@ type storedRevisit struct {
 // Close may be called at any time, and makes the calls in progress fail. A failure of a
 // temporary file wraps input.ErrTemporaryFile.
 type Resolver struct {
-	// HasUnreadInput may be set before phase 3. The request of an original then counts as missing
-	// unless an ID links the two.
+	// HasUnreadInput may be set before phase 3. A revisit then takes only the original that it
+	// names, whose request counts as missing unless an ID links the two.
 	HasUnreadInput bool
 
 	overrides input.Overrides

@@ -105,6 +105,12 @@ func DeterminesPayload(key string) bool {
 	return name == "id" || strings.HasSuffix(name, "digest")
 }
 
+// IdentifiesRecord reports whether key, one of ListRevisitKeys, belongs to a single fetch.
+func IdentifiesRecord(key string) bool {
+	name, _, _ := strings.Cut(key, " ")
+	return name == "id" || name == "url,second,digest"
+}
+
 // isEmptyDigest reports whether digest is that of no bytes. It is SHA-1 if it names no algorithm.
 func isEmptyDigest(digest string) bool {
 	if !strings.Contains(digest, ":") {

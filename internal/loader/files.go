@@ -125,7 +125,8 @@ func describeInputFile(path string) *inputFile {
 }
 
 func newUnlistedFile(path string, err error) *inputFile {
-	if errors.Is(err, fs.ErrNotExist) {
+	// A dangling symbolic link exists, and its target may be on an unmounted volume.
+	if _, linkError := os.Lstat(path); errors.Is(err, fs.ErrNotExist) && linkError != nil {
 		return &inputFile{path: path, err: err}
 	}
 	return &inputFile{path: path, err: err, listingError: err}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -135,6 +136,15 @@ func TestUnlistedPathFailsUnlinkedResponseUnlessItHasNoFiles(t *testing.T) {
 	}
 }
 
+func TestDanglingSymlinkFailsUnlinkedResponse(t *testing.T) {
+	responsePath, directory := writeFiles(t, formatWARCRecord("WARC-Type: response\r\n", pageBlock))[0], t.TempDir()
+	linkPath := filepath.Join(directory, "0.warc")
+	require.NoError(t, os.Symlink(responsePath+".absent", linkPath))
+	for _, path := range []string{linkPath, directory} {
+		require.Zero(t, newTestLoad(path, responsePath).runLoad(t, nil).Committed, path)
+	}
+}
+
 func TestRevisitStaysPendingWhileRequestOfItsOriginalIsUnreadable(t *testing.T) {
 	for method, expectedCommitCount := range map[string]int64{"GET": 1, "POST": 0} {
 		paths := writeFiles(t,
@@ -151,5 +161,39 @@ func TestRevisitStaysPendingWhileRequestOfItsOriginalIsUnreadable(t *testing.T) 
 		require.NotContains(t, fmt.Sprint(load.lines), "/original", method)
 		require.True(t, load.runLoad(t, nil).Complete, method)
 		require.Equal(t, method == "GET", strings.Contains(fmt.Sprint(load.lines), "/original"), method)
+	}
+}
+
+func TestRevisitDoesNotTakeOlderOriginalWhileInputIsUnreadable(t *testing.T) {
+	formatExchange := func(recordID, fields, block string) string {
+		exchange := formatWARCRecord("WARC-Type: request\r\nWARC-Concurrent-To: <urn:"+recordID+">\r\n", getBlock) +
+			formatWARCRecord("WARC-Record-ID: <urn:"+recordID+">\r\nWARC-Etag: W/\"1\"\r\n"+fields, block)
+		year := map[string]string{"old": "2020", "new": "2021", "revisit": "2022"}[recordID]
+		return regexp.MustCompile(`WARC-Date: \d+`).ReplaceAllString(exchange, "WARC-Date: "+year)
+	}
+	for name, testCase := range map[string]struct {
+		reference                          string
+		unreadableIndex, expectedLinkCount int
+	}{
+		"named original is unreadable":   {"WARC-Refers-To: <urn:new>\r\n", 1, 0},
+		"unnamed original is unreadable": {"", 1, 0},
+		"named original is readable":     {"WARC-Refers-To: <urn:new>\r\n", 3, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			paths := writeFiles(t,
+				formatExchange("old", "WARC-Type: response\r\n", pageBlock+"<a href=/old>"),
+				formatExchange("new", "WARC-Type: response\r\n", pageBlock+"<a href=/new>"),
+				formatExchange("revisit", "WARC-Type: revisit\r\nWARC-Profile: http://netpreserve.org/warc/1.1/revisit/server-not-modified\r\n"+testCase.reference,
+					"HTTP/1.1 304 Not Modified\r\n\r\n"), "")
+			load := newTestLoad(paths...)
+			require.False(t, load.runLoadWithUnreadableFile(t, paths[testCase.unreadableIndex]).Complete)
+			var linkCounts [2]int
+			for line := range load.lines {
+				linkCounts[0] += strings.Count(line, "/old")
+				linkCounts[1] += strings.Count(line, "/new")
+			}
+			require.Equal(t, [2]int{1, testCase.expectedLinkCount}, linkCounts)
+			require.Equal(t, testCase.expectedLinkCount == 0, strings.Contains(fmt.Sprint(load.messages), "the original of a revisit may be in "+paths[1]))
+		})
 	}
 }

@@ -3,6 +3,7 @@ package loader
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -37,12 +38,12 @@ func (r *inputReader) resolveRevisits(ctx context.Context, files []*inputFile) e
 	if err != nil {
 		return err
 	}
-	r.resolver.HasUnreadInput = slices.ContainsFunc(files, func(file *inputFile) bool {
-		return file.listingError != nil || file.info != nil && file.err != nil
-	})
+	unreadIndex := slices.IndexFunc(files, func(file *inputFile) bool { return file.err != nil })
+	r.resolver.HasUnreadInput = unreadIndex >= 0
 	var line []byte
-	needsRetry := make([]bool, len(files))
+	needsRetry, hasUnresolvedRevisit := make([]bool, len(files)), make([]bool, len(files))
 	err = r.resolver.ReadRecords(ctx, r.budget, func(fileIndex int, record input.Record) error {
+		hasUnresolvedRevisit[fileIndex] = hasUnresolvedRevisit[fileIndex] || record.Revisit != nil
 		needsRetry[fileIndex] = needsRetry[fileIndex] || record.Revisit != nil || record.Err != nil || hasUnknownMethod(record)
 		source := recordSource{file: files[fileIndex], position: record.Position, isDeferred: true}
 		if notModified := warc.NewNotModifiedRecord(record.Revisit, time.Now()); notModified != nil {
@@ -54,9 +55,11 @@ func (r *inputReader) resolveRevisits(ctx context.Context, files []*inputFile) e
 	})
 	if errors.Is(err, input.ErrTemporaryFile) {
 		return r.reportUnresolvedFiles(ctx, files, err)
-	} else if r.resolver.HasUnreadInput {
-		// The revisits stay pending, since the unread part may have a better original.
-		return err
+	} else if err == nil && r.resolver.HasUnreadInput {
+		// The revisits stay pending. The unread file may belong to another partition, which alone reports it.
+		unresolvedFiles := slices.DeleteFunc(slices.Clone(files), func(file *inputFile) bool { return !hasUnresolvedRevisit[file.index] })
+		return r.reportUnresolvedFiles(ctx, unresolvedFiles,
+			fmt.Errorf("the original of a revisit may be in %s; run the command again once that path is readable, or omit it", files[unreadIndex].getName()))
 	}
 	// A later run retries the other files, and reports again what stays unresolved.
 	for _, file := range files {
