@@ -1,6 +1,7 @@
 package htmlextract
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,4 +26,17 @@ func TestAnchorOfBrokenMarkup(t *testing.T) {
 func TestCommaSeparatesRelValues(t *testing.T) {
 	require.Equal(t, "/a||nofollow,ugc /b||nofollow /c||sponsored",
 		describeLinks(extractBody(`<a href=/a rel="ugc,nofollow"></a><a href=/b rel="nofollow, noopener"></a><a href=/c rel="noreferrer,SPONSORED"></a>`, "")))
+}
+
+func TestRowWithoutEndTagEndsAtNextRow(t *testing.T) {
+	longTable := "<table>" + strings.Repeat("<tr><td>cell</td>", maxBlockSearchDepth+1)
+	for suffix, expected := range map[string]string{
+		`<tr><td><svg></td><td><script>"<a href=/t>"</script>`:          "",
+		`<tr><td><a href=/t>one</table>after`:                           "/t|one",
+		`<tr><td><a href=/t><div>one<tr><td>after`:                      "/t|one",
+		`<tr><td><a href=/t>one<table><tr><td>two</table></a>after`:     "/t|one two",
+		`<tr><td><a href=/t><div>one<template><tr></tr></template> two`: "/t|one two",
+	} {
+		require.Equal(t, expected, describeLinks(extractBody(longTable+suffix, "")), suffix)
+	}
 }

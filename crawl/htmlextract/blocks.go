@@ -58,3 +58,9 @@ func (s *blockStack) findElement(element atom.Atom) int {
 	}
 	return -1
 }
+
+// isOpenInTable reports whether element is open inside the innermost table.
+func (s *blockStack) isOpenInTable(element atom.Atom) bool {
+	tableIndex := s.findElement(atom.Table)
+	return tableIndex >= 0 && s.findElement(element) > tableIndex
+}

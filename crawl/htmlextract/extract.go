@@ -216,6 +216,9 @@ func (e *extractor) handleHTMLElement(element atom.Atom, isEmpty bool) {
 }
 
 func (e *extractor) handleBlockStart(element atom.Atom) {
+	if element == atom.Tr && e.templateDepth == 0 && e.blocks.isOpenInTable(atom.Tr) {
+		e.handleBlockEnd(atom.Tr) // The end tag of a row is optional.
+	}
 	isTablePart := element == atom.Td || element == atom.Th || element == atom.Tr
 	if isTablePart && len(e.blocks) <= e.link.outerBlockCount {
 		e.closeLink()
@@ -237,15 +240,19 @@ func (e *extractor) handleEndTag() {
 	case element == atom.Br:
 		e.addText(space)
 	case isBlock(element):
-		// The end of an enclosing block ends a link. An HTML5 parser opens a copy of it afterwards, except
-		// after a table cell, and that copy supplies the anchor if the link has no text yet.
-		if closesCell := e.blocks.popElement(element, e.link.outerBlockCount); len(e.blocks) < e.link.outerBlockCount {
-			if e.link.outerBlockCount = len(e.blocks); closesCell || len(e.link.anchor.text) > 0 {
-				e.closeLink()
-			}
-		}
-		e.addText(space)
+		e.handleBlockEnd(element)
 	}
+}
+
+func (e *extractor) handleBlockEnd(element atom.Atom) {
+	// The end of an enclosing block ends a link. An HTML5 parser opens a copy of it afterwards, except
+	// after a table cell, and that copy supplies the anchor if the link has no text yet.
+	if closesCell := e.blocks.popElement(element, e.link.outerBlockCount); len(e.blocks) < e.link.outerBlockCount {
+		if e.link.outerBlockCount = len(e.blocks); closesCell || len(e.link.anchor.text) > 0 {
+			e.closeLink()
+		}
+	}
+	e.addText(space)
 }
 
 func (e *extractor) handleMeta() {

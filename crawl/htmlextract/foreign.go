@@ -69,8 +69,7 @@ func closesHTMLAncestor(element atom.Atom, blocks blockStack) bool {
 		return false
 	case atom.Td, atom.Th, atom.Tr, atom.Caption:
 		// Their start tags are ignored outside a table.
-		tableIndex := blocks.findElement(atom.Table)
-		return tableIndex >= 0 && blocks.findElement(element) > tableIndex
+		return blocks.isOpenInTable(element)
 	}
 	if isBlock(element) && element != atom.P && element != atom.Br {
 		return blocks.findElement(element) >= 0
