@@ -12,6 +12,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl/input"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 const (
@@ -196,4 +197,13 @@ func TestRevisitDoesNotTakeOlderOriginalWhileInputIsUnreadable(t *testing.T) {
 			require.Equal(t, testCase.expectedLinkCount == 0, strings.Contains(fmt.Sprint(load.messages), "the original of a revisit may be in "+paths[1]))
 		})
 	}
+}
+
+func TestResponseIsNotCommittedWhilePathOfItsPOSTIsAbsent(t *testing.T) {
+	paths := writeFiles(t, formatWARCRecord("WARC-Type: request\r\nWARC-Record-ID: <urn:a>\r\n", "POST / HTTP/1.1\r\n\r\n"),
+		formatWARCRecord("WARC-Type: response\r\nWARC-Concurrent-To: <urn:a>\r\n", pageBlock))
+	require.Zero(t, newTestLoad(paths...).runLoad(t, nil).Committed)
+	require.NoError(t, os.Remove(paths[0]))
+	summary := newTestLoad(paths...).runLoad(t, nil)
+	knownbug.ExpectFailure(t, "absent-input-path-hides-post", func(t require.TestingT) { require.Zero(t, summary.Committed) })
 }
