@@ -12,8 +12,11 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // runTakedownTest runs block and expire against a page, while the function that delayViews returns has not been called.
@@ -95,5 +98,28 @@ func TestTakedownFailsWhileShardOfViewIsUnavailable(t *testing.T) {
 		timestamp, err := readCell(ctx, startService(ctx, t, cluster.NewClient()), lockedViewKey)
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, timestamp, takedown)
+	})
+}
+
+// Failure: a wait has raised the floor of the gateway, so the takedown tells no shard to raise its view floor.
+func TestTakedownAfterWaitRaisesViewFloor(t *testing.T) {
+	runFloorTest(t, func(ctx context.Context, t *testing.T, cluster *clustertest.Cluster, s *service) {
+		time.Sleep(time.Second)
+		takedown, err := s.cluster.AllocateTimestamp(ctx)
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		marks := s.watermarks.Load()
+		require.NoError(t, s.advanceVisibleTimestamp(ctx, marks))
+		require.Greater(t, marks.floor.Load(), takedown)
+
+		require.NoError(t, s.raiseFloor(ctx, takedown))
+		router, err := routing.New(cluster.Coordinators(), cluster.NewDialOptions())
+		require.NoError(t, err)
+		defer router.Close()
+		row := rowcodec.EncodeRowKey(lockedViewKey.Table, lockedViewKey.Row)
+		read := &pb.ReadRequest{MinTimestamp: 1, Keys: []*pb.Cell{{Row: row, Column: []byte(lockedViewKey.Column)}}}
+		response, err := router.CallRow(ctx, row, &pb.Request{Body: &pb.Request_Read{Read: read}})
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, client.Timestamp(response.Read.ViewFloor), takedown)
 	})
 }

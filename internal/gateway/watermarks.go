@@ -21,6 +21,8 @@ type watermarks struct {
 	timeline client.Timeline
 	// floor is the lowest timestamp that a default query may read at.
 	floor routing.Maximum[client.Timestamp]
+	// takedown is the greatest timestamp of raiseFloor. Unlike floor, it bounds the Views of all gateways.
+	takedown routing.Maximum[client.Timestamp]
 	// visible is the greatest snapshot of a wait, and at or below floor. Unlike floor it has been
 	// stable in all shards, so a restarted gateway does not read below it.
 	visible routing.Maximum[client.Timestamp]
@@ -138,13 +140,14 @@ func (s *service) waitAndRaise(ctx context.Context, marks *watermarks, through c
 // for the locks that could commit there, so that those queries do not.
 func (s *service) raiseFloor(ctx context.Context, timestamp client.Timestamp) error {
 	return s.runInOneTimeline(ctx, func(marks *watermarks) error {
-		if timestamp <= marks.floor.Load() {
+		if timestamp <= marks.takedown.Load() {
 			return nil
 		}
 		if err := s.index.WaitForLocks(ctx, timestamp); err != nil {
 			return fmt.Errorf("the change is committed, but default queries may not show it yet; repeat the command once status lists no unavailable shard: %w", err)
 		}
 		marks.floor.Raise(timestamp)
+		marks.takedown.Raise(timestamp)
 		return nil
 	})
 }
