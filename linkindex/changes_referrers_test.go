@@ -88,20 +88,34 @@ func TestPartitionOfReferrerCountsRefusesIntervalAcrossUpgrade(t *testing.T) {
 	})
 }
 
+// exportDomainsDuringRankingLag removes links while the second stage is stopped, and returns the rows of the domains export.
+func (f *fixture) exportDomainsDuringRankingLag() (rows []string) {
+	stopWorker := f.startBothStages()
+	f.writeDomainLinks("https://site01.org/", 1, 0)
+	f.writeDomainLinks(pageURL, 1, 3)
+	f.waitForAllViews()
+	stopWorker()
+	f.startWorker()
+	snapshot := f.waitUntilIndexed(f.writeDomainLinks(pageURL, 2, 0))
+	// A later commit of schema.ReferrerPartitionKey must not change the rows of snapshot.
+	f.enableRankingViews()
+	for _, ranked := range requireRows(f.t, RankedDomainScan.ScanRange(f.t.Context(), f.index, snapshot, Filter{}, client.Range{Table: schema.DomainTable})) {
+		rows = append(rows, fmt.Sprint(ranked.Domain, " ", ranked.Pages, ranked.Inlinks, *ranked.ReferringDomains))
+	}
+	return rows
+}
+
 func TestExportHasDomainsWhoseOnlyFieldIsTheirReferrers(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fixture) {
 		f.enableRankingViews()
-		stopWorker := f.startBothStages()
-		f.writeDomainLinks("https://site01.org/", 1, 0)
-		f.writeDomainLinks(pageURL, 1, 3)
-		f.waitForAllViews()
-		stopWorker()
-		f.startWorker()
-		snapshot := f.waitUntilIndexed(f.writeDomainLinks(pageURL, 2, 0))
-		var actual []string
-		for _, ranked := range requireRows(t, RankedDomainScan.ScanRange(t.Context(), f.index, snapshot, Filter{}, client.Range{Table: schema.DomainTable})) {
-			actual = append(actual, fmt.Sprint(ranked.Domain, " ", ranked.Pages, ranked.Inlinks, *ranked.ReferringDomains))
-		}
-		require.Equal(t, []string{"example.com 1 0 0", "site00.org 0 0 1", "site01.org 1 0 1", "site02.org 0 0 1"}, actual)
+		require.Equal(t, []string{"example.com 1 0 0", "site00.org 0 0 1", "site01.org 1 0 1", "site02.org 0 0 1"}, f.exportDomainsDuringRankingLag())
+	})
+}
+
+func TestExportOfVersion7SnapshotOmitsDomainsWithoutCounters(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fixture) {
+		f.enableRankingViews()
+		f.writeCells(func(transaction client.ReadWriter) { transaction.Delete(schema.ReferrerPartitionKey) })
+		require.Equal(t, []string{"example.com 1 0 0", "site01.org 1 0 1"}, f.exportDomainsDuringRankingLag())
 	})
 }

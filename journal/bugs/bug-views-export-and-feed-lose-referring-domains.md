@@ -9,3 +9,5 @@
 **Fix.** The export joins both tables, and has each domain that is in either. The guide's rule for deleting a row includes the field.
 
 **Test.** `TestExportHasDomainsWhoseOnlyFieldIsTheirReferrers`.
+
+**Later change.** These rows [start at `upgrade finalize`](bug-releases-export-different-domain-rows.md).
