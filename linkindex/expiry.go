@@ -195,13 +195,18 @@ func (x *Index) readVersionHeaders(ctx context.Context, urls []string) (cells []
 }
 
 // mayHideFetch reports whether a fetch since both the revert and the cutoff may have lost to revocation.
-// That requires a revert of a future-dated fetch. A losing fetch is not stored. A revert below cluster
-// version 8 leaves no mark, and is only known to precede the write of its cell.
+// That requires a revert of a future-dated fetch. A losing fetch is not stored.
 func (e Expiry) mayHideFetch(revocation crawl.Revocation, cellTimestamp, historyStart client.Timestamp) bool {
+	return (revocation.IsFutureDated() || isRevocationAfterCommit(revocation, cellTimestamp, historyStart)) && !revocation.FetchedAt.Before(e.NotSeenSince)
+}
+
+// isRevocationAfterCommit detects a future-dated revocation without its mark. A revert below cluster
+// version 8 leaves no mark, and is only known to precede the write of its cell.
+func isRevocationAfterCommit(revocation crawl.Revocation, cellTimestamp, historyStart client.Timestamp) bool {
 	if admin.IsCandidateTimestamp(cellTimestamp) {
 		cellTimestamp = historyStart
 	}
-	return (revocation.IsFutureDated() || revocation.FetchedAt.After(cellTimestamp.Time())) && !revocation.FetchedAt.Before(e.NotSeenSince)
+	return revocation.FetchedAt.After(cellTimestamp.Time())
 }
 
 // scanRange returns the result of a step without its ExpiredURLs, and the live pages and redirects

@@ -20,7 +20,9 @@ type revertCandidate struct {
 	RevertedPage
 	row                      string
 	earlierValue, startValue []byte
-	isBlocked                bool
+	// earlierTimestamp is the commit timestamp of earlierValue, or zero if that is from a backup.
+	earlierTimestamp client.Timestamp
+	isBlocked        bool
 	// isNotModifiedRecord says that the values are not-modified records.
 	isNotModifiedRecord bool
 }
@@ -46,7 +48,7 @@ type replacement struct {
 }
 
 // buildReplacement returns nil if the page needs no change.
-func (c *revertCandidate) buildReplacement(startTime time.Time, isVersion8 bool) (_ *replacement, err error) {
+func (c *revertCandidate) buildReplacement(startTime time.Time, historyStart client.Timestamp, isVersion8 bool) (_ *replacement, err error) {
 	var earlier, revoked *crawl.Change
 	if len(c.startValue) > 0 {
 		if revoked, err = schema.DecodeOriginalPage(c.URL, c.startValue); err != nil {
@@ -77,7 +79,7 @@ func (c *revertCandidate) buildReplacement(startTime time.Time, isVersion8 bool)
 		if isSameFetch(earlier, revoked) {
 			return nil, nil
 		}
-		if earlier.Revocation.IsFutureDated() {
+		if earlier.Revocation.IsFutureDated() || (c.earlierTimestamp != 0 && isRevocationAfterCommit(earlier.Revocation, c.earlierTimestamp, historyStart)) {
 			// The new revocation keeps the mark, since it also covers the fetches that lost to the earlier one.
 			startTime = time.Time{}
 		}
@@ -185,7 +187,7 @@ func (s *revertStep) readEarlierValues(ctx context.Context, batch []revertCandid
 	}
 	cells, err := s.earlier.BatchGet(limitBatchRead(ctx, batch), listCandidateKeys(batch))
 	for index, cell := range cells {
-		batch[index].earlierValue = cell.Value
+		batch[index].earlierValue, batch[index].earlierTimestamp = cell.Value, cell.Timestamp
 	}
 	return err
 }
@@ -203,7 +205,7 @@ func (s *revertStep) buildReplacements(ctx context.Context, batch []revertCandid
 		return nil, err
 	}
 	for index := range batch {
-		if built, err := batch[index].buildReplacement(s.Start.Timestamp().Time(), s.index.writesVersion8()); err != nil {
+		if built, err := batch[index].buildReplacement(s.Start.Timestamp().Time(), s.index.cluster.GetHistoryStart(), s.index.writesVersion8()); err != nil {
 			return nil, err
 		} else if built != nil {
 			replacements = append(replacements, built)

@@ -5,13 +5,20 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // startIndexWithHiddenFetch returns once the revoked time, which hides a correct fetch of revertedURL, has passed.
 func startIndexWithHiddenFetch(t *testing.T) testGateway {
+	return startGatewayWithHiddenFetch(t, func() testGateway { return startIndex(t) })
+}
+
+// startGatewayWithHiddenFetch is startIndexWithHiddenFetch on the last result of startGateway.
+func startGatewayWithHiddenFetch(t *testing.T, startGateway func() testGateway) testGateway {
 	// On a slow machine, the bad fetch time can pass before the revert begins.
 	for clockOffset := 2 * time.Second; ; clockOffset *= 2 {
-		gateway := startIndex(t)
+		gateway := startGateway()
 		gateway.indexLines(t, formatDatedLine(revertedURL, 1, goodFields))
 		target, badFetchTime := gateway.getSnapshot(t), time.Now().Add(clockOffset)
 		gateway.indexLines(t, formatTimedLine(revertedURL, badFetchTime, badFields))
@@ -84,9 +91,45 @@ func TestExpiryKeepsPageThatWasRevertedBeforeFinalize(t *testing.T) {
 func TestExpiryKeepsRevertedPageAfterSecondRevert(t *testing.T) {
 	t.Parallel()
 	gateway := startIndexWithHiddenFetch(t)
-	target := gateway.getSnapshot(t)
-	// This fetch time is after the first revocation, and before the second revert.
-	gateway.indexLines(t, formatTimedLine(revertedURL, time.Now().Add(-900*time.Millisecond), badFields))
-	gateway.requireRevert(t, [4]int64{1}, "--to", target)
+	gateway.revertSecondFetch(t, "--to", gateway.getSnapshot(t))
 	require.Empty(t, gateway.listExpiredURLs(t, 4))
+}
+
+// revertSecondFetch ingests a bad fetch whose time is after the first revocation and before the second revert, and reverts it.
+func (g testGateway) revertSecondFetch(t *testing.T, revertArguments ...string) {
+	g.indexLines(t, formatTimedLine(revertedURL, time.Now().Add(-900*time.Millisecond), badFields))
+	g.requireRevert(t, [4]int64{1}, revertArguments...)
+}
+
+func startVersion7IndexWithHiddenFetch(t *testing.T) (_ testGateway, finalizeUpgrade func()) {
+	gateway := startGatewayWithHiddenFetch(t, func() (started testGateway) {
+		started, finalizeUpgrade = startVersion7Index(t)
+		return started
+	})
+	require.NotContains(t, gateway.listExpiredURLs(t, 4), revertedURL)
+	return gateway, finalizeUpgrade
+}
+
+func TestSecondRevertMarksRevocationFromBeforeFinalize(t *testing.T) {
+	t.Parallel()
+	gateway, finalizeUpgrade := startVersion7IndexWithHiddenFetch(t)
+	finalizeUpgrade()
+	gateway.revertSecondFetch(t, "--to", gateway.getSnapshot(t))
+	require.NotContains(t, gateway.listExpiredURLs(t, 4), revertedURL)
+}
+
+func TestSecondRevertDoesNotMarkPastRevocation(t *testing.T) {
+	t.Parallel()
+	gateway := startIndex(t)
+	gateway.revertFetch(t, revertedURL, time.Now().Add(-time.Hour))
+	gateway.revertSecondFetch(t, "--to", gateway.getSnapshot(t))
+	require.Equal(t, []string{revertedURL}, gateway.listExpiredURLs(t, 4))
+}
+
+func TestExpiryKeepsRevertedPageAfterSecondRevertBeforeFinalize(t *testing.T) {
+	t.Parallel()
+	gateway, _ := startVersion7IndexWithHiddenFetch(t)
+	gateway.revertSecondFetch(t, "--to", gateway.getSnapshot(t))
+	expiredURLs := gateway.listExpiredURLs(t, 4)
+	knownbug.ExpectFailure(t, "second-revert-forgets-unmarked-revocation", func(t require.TestingT) { require.NotContains(t, expiredURLs, revertedURL) })
 }
