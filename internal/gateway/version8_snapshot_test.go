@@ -17,6 +17,7 @@ import (
 	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 func requireVersion8Snapshot(t *testing.T, gateway *service) {
@@ -137,5 +138,54 @@ func TestRunningGatewayReturnsToVersion7AfterRollback(t *testing.T) {
 		require.NoError(t, err)
 		require.False(t, isVersion8)
 		require.EqualValues(t, migration.FirstClusterVersion, gateway.cluster.GetClusterVersion())
+	})
+}
+
+// The copy has cluster version 8, so the client stays open, and only its timeline invalidates the cache.
+func TestCachedVersion8StartEndsWithRollbackToCopyAfterFinalize(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		cluster, isUpgraded := startVersion7Cluster(t)
+		clusterClient, index := openTestIndex(t, cluster)
+		isVersion8Snapshot := func() bool {
+			snapshot, err := clusterClient.NewSnapshot(t.Context())
+			require.NoError(t, err)
+			isVersion8, err := index.IsVersion8Snapshot(t.Context(), snapshot)
+			require.NoError(t, err)
+			return isVersion8
+		}
+		isUpgraded.Store(true)
+		time.Sleep(20 * time.Second)
+		_, err := admin.New(clusterClient).FinalizeUpgrade(t.Context())
+		require.NoError(t, err)
+		time.Sleep(10 * time.Second)
+		require.False(t, isVersion8Snapshot())
+		rollBack := copyCluster(cluster)
+		require.NoError(t, index.ConfigureRankingViews(t.Context(), true))
+		require.True(t, isVersion8Snapshot())
+
+		rollBack()
+		time.Sleep(20 * time.Second)
+		require.False(t, isVersion8Snapshot())
+	})
+}
+
+func TestPageFieldsNeedNoShardOfMetadataAfterCoordinatorReboot(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		cluster := clustertest.Start(t, clustertest.Options{Network: new(memnet.Network)})
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		clusterClient, index := openTestIndex(t, cluster)
+		require.NoError(t, index.ConfigureRankingViews(ctx, true))
+		require.NoError(t, index.StoreMetadataCopy(ctx))
+		rebootNode(cluster.CoordinatorNodes[0])
+		// The new timeline needs the only store for its first timestamp.
+		snapshot, err := clusterClient.NewSnapshot(ctx)
+		require.NoError(t, err)
+		cluster.StoreNodes[0].Stop()
+		// A restarted gateway reads the copy of the metadata.
+		requireVersion8Snapshot(t, startService(ctx, t, cluster.NewClient()))
+
+		_, err = index.IsVersion8Snapshot(ctx, snapshot)
+		knownbug.ExpectFailure(t, "running-gateway-needs-metadata-shard-after-reboot", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }

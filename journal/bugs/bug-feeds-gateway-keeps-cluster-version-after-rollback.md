@@ -15,3 +15,5 @@ The cached block list had the same fault: if the clock of the new timeline was b
 **Cost:** after all coordinators have rebooted, a running gateway or worker must read the metadata shard once before it can do without it again.
 
 **Second fix:** the first fix kept the client open, so that applications would follow the new timeline. But a write that had selected the forms of version 8 before the rollback was then retried and committed at version 7, as `TestWriteOfVersion8DoesNotCommitAfterRollbackToVersion7` shows. A client now [ends with `ErrClusterReplaced`](bug-feeds-stale-client-stops-cluster-after-rollback.md) before it uses a timestamp of a lower cluster version or history start. `TestRunningGatewayReturnsToVersion7AfterRollback` therefore opens its client with `RunWithClient`, as a gateway does, and checks the same final state.
+
+**Review of that test:** a model found that it no longer fails without the timeline check of `IsVersion8Snapshot`, since the new client has a new cache. The check still matters for a copy from between `upgrade finalize` and the commit of `ReferrerPartitionKey`. `TestCachedVersion8StartEndsWithRollbackToCopyAfterFinalize` fails without it.

@@ -23,3 +23,8 @@
 - The copy precedes the creation of the index, or the registration of an observer. A running worker registers once.
 - The oracle's timestamps are below the lost history start. The client refuses them, since it cannot tell the copy from a replaced coordinator group.
 - The client is of v0.4.0. The stores refuse it.
+
+**Leads of a model testing this fix, from one run each:**
+
+- With one store of v0.4.0, a stale client still stopped a rolled-back cluster: a new gateway reopened its client about 50 times with `ErrClusterReplaced`. Every router adopts a history from the responses of stores (`internal/routing/stream.go`). The restart that the manual requires excludes this trigger.
+- `recover-shards` still waited after 107 s while all surviving stores were cut off from the coordinators. Whether this fix causes that is unknown.

@@ -20,3 +20,5 @@
 **Limit:** the send queue is not read outside Linux, for a tunnel, or for a custom dialer. The buffer of a TCP proxy is not visible either. In one run with 3,000 pages, the first attempt got 503 after 131 s for one page, whose commit was undetermined. The second attempt got 200. Before the fix, no attempt confirmed any.
 
 **Tests:** `TestRevisedPagesCommitWhileSendBufferDrains` fails without the fix. `TestIngestWithoutQuorumTimesOutWithSendBuffer` checks that the timeout still ends, and `TestUnacknowledgedBytesAreCountedUntilPeerReads` uses a real socket. The tester's script commits in its first attempt, also at 1 Mbit/s. Its exit code alone is too weak: a build that did not yet read the queue passed in the fourth attempt.
+
+**Lead of a model testing this fix, from one run each:** 2,000 revised pages at 1 Mbit/s, and 4,000 at 2 Mbit/s, got one 503 and committed in the retry.
