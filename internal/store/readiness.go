@@ -6,6 +6,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/store/replica"
+	"github.com/cutwater/cutwater/internal/timing"
 )
 
 // checkCaughtUp succeeds if each shard that counts on this store's vote has a replica
@@ -50,7 +51,7 @@ func (h *heartbeater) checkServing() error {
 	}
 	for _, r := range replicas {
 		if r.Group.IsCommitOverdue() {
-			return fmt.Errorf("the leader of shard %d cannot commit, because its quorum needs a stalled store", r.ID.Group)
+			return fmt.Errorf("the leader of shard %d cannot commit an entry within %s; check the disks of its stores and of the coordinators", r.ID.Group, timing.StallTimeout)
 		}
 	}
 	return nil

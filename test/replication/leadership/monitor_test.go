@@ -1,8 +1,10 @@
 package leadership
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -82,4 +84,31 @@ func TestOutageOfSlowDisksIsReportedWithoutGaps(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Failure: the response names a stalled store, although only the coordinators are slow.
+func TestOverdueCommitNamesDisksOfCoordinators(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})
+		attachMonitorsAndDiskFaults(f, f.StoreNodes)
+		for _, fault := range f.AttachDiskFaults(f.CoordinatorNodes) {
+			fault.DelayOperations(fixture.IsLogSync, 1200*time.Millisecond)
+			defer fault.RemoveInjector()
+		}
+		var results []<-chan error
+		var bodies strings.Builder
+		for index := range 40 {
+			results = append(results, fixture.StartCall(func() error {
+				f.SetCell(fmt.Sprint(fixture.LeftRow, index), "value")
+				return nil
+			}))
+			time.Sleep(500 * time.Millisecond)
+			bodies.Write(readMonitorRoute(f, f.StoreNodes[0], "/readyz").Body.Bytes())
+		}
+		for _, result := range results {
+			require.NoError(t, <-result)
+		}
+		require.NotContains(t, bodies.String(), "stalled store")
+		require.Contains(t, bodies.String(), "check the disks of its stores and of the coordinators")
+	})
 }
