@@ -22,8 +22,9 @@ func formatRank(description warc.Original, encoded []byte) string {
 	return fmt.Sprintf("%t %s %x", description.HasWholeContent, description.Date.Format(rankDateLayout), sha256.Sum256(encoded))
 }
 
-func isRankAfter(rank string, date time.Time) bool {
-	return strings.Fields(rank)[1] > date.Format(rankDateLayout)
+func isRankInPeriod(rank string, earliestDate, latestDate time.Time) bool {
+	date := strings.Fields(rank)[1]
+	return date >= earliestDate.Format(rankDateLayout) && date <= latestDate.Format(rankDateLayout)
 }
 
 // addCandidate stores record if it may be the original of some revisit, and then returns its rank.
@@ -90,8 +91,8 @@ func formatCandidateKey(key string, index int) string {
 }
 
 // listRanks returns the ranks of the originals with key, the best first. If key does not
-// determine the payload, only fetches up to latestDate count.
-func (r *Resolver) listRanks(key string, latestDate time.Time) (ranks []string, err error) {
+// determine the payload, only fetches from earliestDate to latestDate count.
+func (r *Resolver) listRanks(key string, earliestDate, latestDate time.Time) (ranks []string, err error) {
 	value, _, err := r.table.GetValue(referencePrefix + key)
 	if len(value) == 0 {
 		return nil, err
@@ -102,7 +103,7 @@ func (r *Resolver) listRanks(key string, latestDate time.Time) (ranks []string, 
 		rank, _, err := r.table.GetValue(formatCandidateKey(key, index))
 		if err != nil {
 			return nil, err
-		} else if !isRankAfter(string(rank), latestDate) {
+		} else if isRankInPeriod(string(rank), earliestDate, latestDate) {
 			ranks = append(ranks, string(rank))
 		}
 	}
@@ -117,12 +118,12 @@ func (r *Resolver) resolveRevisit(stored storedRevisit) (*warc.Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	latestDate := warc.GetLatestOriginalDate(revisit)
+	earliestDate, latestDate := warc.GetEarliestOriginalDate(revisit), warc.GetLatestOriginalDate(revisit)
 	for keyIndex, key := range warc.ListRevisitKeys(revisit) {
 		if r.HasUnreadInput && (keyIndex > 0 || !warc.IdentifiesRecord(key)) {
 			break // The unread input may have a better original, whose change would only tie with this one's.
 		}
-		ranks, err := r.listRanks(key, latestDate)
+		ranks, err := r.listRanks(key, earliestDate, latestDate)
 		if err != nil {
 			return nil, err
 		}

@@ -160,6 +160,16 @@ func ListRevisitKeys(revisit *Record) []string {
 	return keys
 }
 
+// GetEarliestOriginalDate returns the second that revisit states for its original, or the zero time.
+func GetEarliestOriginalDate(revisit *Record) time.Time {
+	capture, _ := parseCapture(revisit) // The header is valid in any case.
+	date, err := ParseDate(capture.header.getValue("WARC-Refers-To-Date"))
+	if err != nil {
+		return time.Time{}
+	}
+	return date.Truncate(time.Second)
+}
+
 // GetLatestOriginalDate returns the last instant at which the original of revisit can have
 // been fetched.
 func GetLatestOriginalDate(revisit *Record) time.Time {
