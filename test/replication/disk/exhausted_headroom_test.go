@@ -108,9 +108,14 @@ func acceptBacklog(f *fixture.Fixture, firstIndex, rowCount int) {
 // waitForBacklogAfterFill accepts a backlog, calls beforeFill and fills the disks. It returns
 // the result of a wait on those disks, and requires that one succeeds with more space.
 func waitForBacklogAfterFill(f *fixture.Fixture, beforeFill func()) (errorWhileFull error) {
+	return waitForObserverAfterFill(f, true, beforeFill)
+}
+
+// waitForObserverAfterFill is waitForBacklogAfterFill for an observer with throttlesWrites.
+func waitForObserverAfterFill(f *fixture.Fixture, throttlesWrites bool, beforeFill func()) (errorWhileFull error) {
 	disks, derived := attachMinimumDisks(f), []byte(fixture.NewIncompressibleValue(256<<10))
 	o := newWeakObserver(func(transaction client.ReadWriter, key client.Key) { transaction.Set(key, derived) })
-	o.ThrottlesWrites, o.MaxBatchRows = true, 1
+	o.ThrottlesWrites, o.MaxBatchRows = throttlesWrites, 1
 	require.NoError(f.T, observer.Register(f.Ctx, f.Client, o))
 	acceptBacklog(f, 0, 8)
 	beforeFill()
@@ -135,6 +140,15 @@ func TestBacklogIsProcessedAfterAnotherProgramFillsDisks(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Failure: only the rows of observers that throttle writes count as a backlog, which those of the ranking views do not.
+func TestBacklogOfNonThrottlingObserverIsProcessedAfterFillOfDisk(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		errorWhileFull := waitForObserverAfterFill(fixture.Start(t, clustertest.Options{StoreCount: 1}), false, func() { time.Sleep(20 * time.Second) })
+		requireRemedyUnlessNil(t, errorWhileFull)
+		knownbug.ExpectFailure(t, "ranking-backlog-has-no-reserved-space", func(t require.TestingT) { require.NoError(t, errorWhileFull) })
+	})
 }
 
 // restartStores restarts each store once the ballasts have grown.
