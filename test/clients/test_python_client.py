@@ -244,6 +244,13 @@ class ClientTest(unittest.TestCase):
     def test_parts_are_sent_again_if_they_get_429_after_413(self) -> None:
         self.assertEqual(self.list_part_usage([build_response(413), build_response(429)]), [False, True, True])
 
+    @unittest.expectedFailure  # Known bug "python-concurrent-large-pages-fail-behind-nginx"
+    def test_checksum_is_computed_once_for_all_attempts(self) -> None:
+        """Each computation holds the GIL, and so delays the uploads that occupy the capacity of the gateway."""
+        with mock.patch("cutwater.transport.compute_crc32c", return_value=0) as compute_checksum:
+            self.list_part_usage([build_response(413), build_response(429), build_response(429)])
+        self.assertEqual(compute_checksum.call_count, 1)
+
     def list_part_usage(self, failures: list[object]) -> list[bool]:
         """Return whether each request for a large body was a part. The request after failures succeeds."""
         responses = [*failures, build_response(200)]
