@@ -116,7 +116,11 @@ func Run(ctx context.Context, config Config) error {
 func (s *store) run() (err error) {
 	s.node.AttachLinks(s.router.GetLinks())
 	// A fenced store remains a voter until it is replaced, and runs until it reaches the coordinators.
-	s.node.RefuseFencedPeers(func(nodeID uint64) bool { return s.router.GetDirectory().Stores[nodeID].GetIsFenced() })
+	// So does one that a rebuild has missed, which has no record until then.
+	s.node.RefuseFencedPeers(func(nodeID uint64) bool {
+		record := s.router.GetDirectory().Stores[nodeID]
+		return record.GetIsFenced() || (record == nil && s.node.GetGeneration() != 0)
+	})
 	hasRunInFirstGroup := s.node.HasRaftLog() && s.node.GetGeneration() == 0
 	// The first heartbeat checks the cluster's identity before any data is opened.
 	heartbeats := newHeartbeater(s)

@@ -39,6 +39,14 @@ func (m *Manager) planRegistration(request *pb.HeartbeatRequest) (changes []*pb.
 	if known != nil && known.Name != store.Name {
 		store.NameVersion = computeVersionAfterRename(store, stores)
 	}
+	if m.hasMissedRebuild(request) {
+		// As for a store that was lost at the end of the rebuild, its Raft logs could replace later commits.
+		store.IsLost, store.IsFenced = true, true
+		if refusal = newFencedStoreError(store); m.hasRunningReplacement(store, stores) {
+			refusal = status.Errorf(codes.FailedPrecondition, "%s and another name, since %q is in use by its replacement", status.Convert(refusal).Message(), store.Name)
+		}
+		return []*pb.StoreRecord{store}, refusal
+	}
 	if !isEmpty && !known.GetIsLost() && m.hasRunningReplacement(store, stores) {
 		// The next heartbeat is that of a lost store, as it would be without the rebuild.
 		lost := cmp.Or(known, store).CloneVT()
@@ -48,7 +56,7 @@ func (m *Manager) planRegistration(request *pb.HeartbeatRequest) (changes []*pb.
 	if known != nil {
 		if known.IsFenced {
 			m.rejectedFencedStores.Store(store.NodeId, true)
-			return nil, status.Errorf(codes.FailedPrecondition, "shards were recovered without store %q, so its data is stale; start it with an empty data directory", store.Name)
+			return nil, newFencedStoreError(store)
 		}
 		if known.IsLost && request.DirectoryVersion != 0 && m.term.State.GetNewerDirectory(request.DirectoryVersion) != nil {
 			return nil, ErrHeartbeatPrecedesLoss
@@ -86,6 +94,16 @@ func (m *Manager) planRegistration(request *pb.HeartbeatRequest) (changes []*pb.
 		}
 	}
 	return changes, nil
+}
+
+func newFencedStoreError(store *pb.StoreRecord) error {
+	return status.Errorf(codes.FailedPrecondition, "shards were recovered without store %q, so its data is stale; start it with an empty data directory", store.Name)
+}
+
+// hasMissedRebuild reports whether request is from a store of a former group that a finished rebuild has no record of.
+func (m *Manager) hasMissedRebuild(request *pb.HeartbeatRequest) bool {
+	rebuild := m.term.State.GetRebuild()
+	return rebuild.GetIsComplete() && request.ClusterId != 0 && request.Generation < rebuild.Generation && m.findStore(request.Store.GetNodeId()) == nil
 }
 
 // computeVersionAfterRename returns the NameVersion with which store replaces the lost stores that

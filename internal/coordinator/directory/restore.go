@@ -19,6 +19,10 @@ func (m *Manager) RestoreDirectory(request *pb.HeartbeatRequest, getOracleTimest
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	stores, command := m.term.State.GetDirectory().GetStores(), &pb.CoordinatorCommand{}
+	if m.hasMissedRebuild(request) || (m.term.State.GetRebuild().GetIsComplete() && m.findStore(request.Store.GetNodeId()).GetIsFenced()) {
+		// The sender's fences are of a history that the rebuild has replaced.
+		return nil
+	}
 	if m.term.State.IsRebuilding() {
 		command.Stores = mergeRememberedStores(stores, barriers.Stores, request.Store.GetNodeId())
 	}
