@@ -30,6 +30,11 @@ func commitAfterCopies(f *fixture.Fixture, rolledBack []*clustertest.Node) (disk
 
 // acceptLossOfCopies restarts stores on disks, and continues without lost.
 func acceptLossOfCopies(f *fixture.Fixture, stores []*clustertest.Node, disks []*vfs.MemFS, lost *clustertest.Node) {
+	restartWithAcceptedLoss(f, stores, disks)
+	f.DeclareLost(lost)
+}
+
+func restartWithAcceptedLoss(f *fixture.Fixture, stores []*clustertest.Node, disks []*vfs.MemFS) {
 	fixture.StopNodes(stores)
 	for index, store := range stores {
 		file, err := disks[index].Create(fixture.LostWritesPath+".accepted", vfs.WriteCategoryUnspecified)
@@ -37,7 +42,6 @@ func acceptLossOfCopies(f *fixture.Fixture, stores []*clustertest.Node, disks []
 		require.NoError(f.T, file.Close())
 		fixture.RestartWithDisk(store, disks[index])
 	}
-	f.DeclareLost(lost)
 }
 
 func commitInNewHistory(f *fixture.Fixture) {
