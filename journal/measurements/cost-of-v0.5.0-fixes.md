@@ -8,6 +8,19 @@ cutwater bench --rate 10000 --duration 30s --gc-retention 10s --seed SEED
 
 Every run passed `verify`. The runs cover only plain ingest and queries, with three coordinators. The costs to backups, loads, takedowns, recovery and even groups of coordinators are in [each bug's file](../bugs), and were not timed.
 
+## ba456b02, seed 6613
+
+| Figure | v0.4.0 | ba456b02 |
+|---|---|---|
+| Changes per CPU-second | 2,058, 1,870, 2,172 | 1,971, 1,888, 1,837 |
+| CPU per change of the coordinators, µs | 22.9, 25.0, 21.5 | 43.8, 43.9, 47.2 |
+| CPU per change of the stores, µs | 339, 392, 314 | 348, 368, 376 |
+| p99 freshness, ms | 570, 756, 521 | 522, 520, 512 |
+| p50 of a count, ms | 1.73, 1.65, 1.78 | 2.01, 2.14, 2.18 |
+| p99 of a count, ms | 8.8, 9.3, 8.8 | 9.3, 9.2, 9.7 |
+
+The median of changes per CPU-second is 8% lower, which is within the range of v0.4.0. The coordinators' CPU is still doubled, and a count takes 0.4 ms longer.
+
 ## e673d69e, seed 5527
 
 | Figure | v0.4.0 | e673d69e |
