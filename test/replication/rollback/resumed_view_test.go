@@ -36,6 +36,8 @@ func TestResumedQuorumStartsNoViewWithoutCoordinators(t *testing.T) {
 				leader := f.StoreNodes[0]
 				f.TransferLeader(fixture.LeftRow, leader)
 				f.SetCell(fixture.LeftRow, "value")
+				// All peers open their streams in this time.
+				f.AdvanceTime(2 * time.Second)
 				leaderID := f.GetStoreID(leader)
 				startView := func() error {
 					read := fixture.NewRead(fixture.LeftRow, 0)
