@@ -32,3 +32,13 @@ func TestUndatedRevisitTakesNoOtherFetchWhileItsOriginalIsAbsent(t *testing.T) {
 	outcome := readOutcomeBesideOlderFetch(t, "WARC-Refers-To: <urn:absent>\r\n")
 	knownbug.ExpectFailure(t, "undated-revisit-takes-older-fetch", func(t require.TestingT) { require.Equal(t, unresolved, outcome) })
 }
+
+// The revisit names a 304 of 2020-01-02, which confirms the fetch of 2020-01-01.
+func TestRevisitFollowsEarlierRevisitToItsOriginal(t *testing.T) {
+	const fields = sameURLField + notModifiedField + "WARC-Etag: W/\"1\"\r\n"
+	original := formatOriginal("WARC-Record-ID: <urn:original>\r\n", "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\nETag: W/\"1\"\r\n\r\n"+pageBody)
+	earlier := formatRevisit(fields+"WARC-Record-ID: <urn:earlier>\r\nWARC-Date: 2020-01-02T00:00:00Z\r\nWARC-Refers-To: <urn:original>\r\n", notModified)
+	require.Equal(t, "live /old/ 01-02 /old/link", readRevisitOutcome(t, earlier, original))
+	outcome := readRevisitOutcome(t, formatRevisit(fields+"WARC-Refers-To: <urn:earlier>\r\nWARC-Refers-To-Date: 2020-01-02T00:00:00Z\r\n", notModified), earlier, original)
+	knownbug.ExpectFailure(t, "chained-revisit-stays-unresolved", func(t require.TestingT) { require.Equal(t, "live /old/ 01-03 /old/link", outcome) })
+}
