@@ -4,8 +4,10 @@
 
 **Symptom.** After the second reboot, the leader confirms no round for about a second, so timestamps pause. The rebooted coordinator waits for that confirmation, and then fences the term. Its log meanwhile names `coordinator 0000000000000000`, which stands for the source of the membership, with remedies that do not apply. No answer is wrong.
 
-**Suspected cause.** A follower outside the minimal quorum gets no round that the others have already confirmed. So the leader may first see the restart nonce of the first follower after the second has stopped. `HasLostRounds` then excludes the first, and no quorum remains.
+**Cause.** A follower outside the minimal quorum got no round that the others had already confirmed. In a trace, the leader first saw the restart nonce of the first follower after the second had stopped. `HasLostRounds` then excluded the first, and no quorum remained.
 
-**Status.** Open, and no fix was tried. The fix to try: defer no round for a follower that has reconnected, until the leader has confirmed a round after its restart.
+**Fix.** In a group that tolerates a rollback, the last deferred round for each follower is sent even if it is confirmed. To the protocol it is a delayed message instead of a lost one.
 
-**Test.** The test above is right and unchanged, and still fails in 1 to 2% of its runs. No test forces the interleaving yet.
+**Tests.** `TestEachFollowerOfEvenGroupAnswersRounds` failed in 12 of 20 cases without the fix, depending on the order of the members, and passes 200 of 200. The first test is unchanged, and passes 1,500 of 1,500.
+
+**Cost.** One more heartbeat and response per tick for such a follower, while rounds run. The message for node zero is unchanged.

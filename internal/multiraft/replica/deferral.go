@@ -11,7 +11,7 @@ import (
 
 // The leader of a group without a registry sends lazy proposals and confirmation rounds to a minimal
 // quorum first. The other followers get the appends with the next tick, in one message and one fsync,
-// and no round that the quorum has confirmed. To the protocol those are delayed and lost messages.
+// and at most one round that the quorum has confirmed. To the protocol those are delayed and lost messages.
 
 // deferral is the state of that in one term.
 type deferral struct {
@@ -60,12 +60,22 @@ func (l *leader) needsFallback() bool {
 }
 
 func (l *leader) sendDeferredMessages() {
-	for _, message := range l.deferral.messages {
-		if message.Type == int32(raftpb.MsgApp) || l.readRounds.includesPending(message.PendingRounds) {
+	for index, message := range l.deferral.messages {
+		if message.Type == int32(raftpb.MsgApp) || l.readRounds.includesPending(message.PendingRounds) || l.revealsRestart(index) {
 			l.sendMessage(message)
 		}
 	}
 	l.deferral.messages = resetSlice(l.deferral.messages)
+}
+
+// revealsRestart reports whether the deferred round at index is the last for its follower, in a group that
+// tolerates a rollback. Only the response to a round tells the leader of a restart, and it must learn of that
+// while the other followers can still confirm a round.
+func (l *leader) revealsRestart(index int) bool {
+	messages := l.deferral.messages[index:]
+	return l.membership.ToleratesRollback() && !slices.ContainsFunc(messages[1:], func(later *pb.RaftMessage) bool {
+		return later.To == messages[0].To && later.Type == int32(raftpb.MsgHeartbeat)
+	})
 }
 
 // SendDeferredMessages ends the wait that Ready.NeedsFallback describes.

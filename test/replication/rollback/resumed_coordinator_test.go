@@ -177,6 +177,23 @@ func TestRollingRestartOfFollowersKeepsTerm(t *testing.T) {
 	})
 }
 
+// Failure: a follower outside the minimal quorum gets no round, so the leader does not learn of its restart.
+func TestEachFollowerOfEvenGroupAnswersRounds(t *testing.T) {
+	runForGroupSizes(t, []int{4, 6}, func(g coordinatorGroup) {
+		responseCounts := map[string]*atomic.Int64{}
+		for _, follower := range slices.Concat(g.holders, g.lagging) {
+			responseCounts[follower.Name] = g.CountMessages(func(m fixture.Message) bool { return m.From == follower.Name && m.Raft.GetAcceptedRound() != nil })
+		}
+		for range 10 {
+			g.AllocateTimestamp()
+			g.AdvanceTime(100 * time.Millisecond)
+		}
+		for name, responseCount := range responseCounts {
+			require.GreaterOrEqual(g.T, responseCount.Load(), int64(5), name)
+		}
+	})
+}
+
 // No store hears of the commit, and as many of its holders are down as the group tolerates.
 func TestEvenCoordinatorGroupSurvivesResumedFollower(t *testing.T) {
 	runForGroupSizes(t, []int{4, 6}, func(g coordinatorGroup) {
