@@ -197,7 +197,9 @@ func TestSnapshotCarriesPendingStateAcrossMissedMerge(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{LogRetentionBytes: fixture.SmallLogRetentionBytes})
 		lagging := f.StoreNodes[2]
-		f.SplitShard(fixture.BoundaryRow)
+		right := f.SplitShard(fixture.BoundaryRow)
+		// A merge waits for all replicas of the right shard.
+		f.WaitUntil("the follower has applied the split", func() bool { return f.GetLocalShard(lagging, fixture.RightRow).GetId() == right.Id })
 		f.TransferLeader(fixture.LeftRow, f.StoreNodes[0])
 		resumeEntries := f.WithholdEntries(fixture.FirstShardID, lagging)
 		verifyPendingState := f.CreatePendingState()
