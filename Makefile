@@ -41,7 +41,7 @@ MINIO_VERSION := 2025.01.20.14.49.07
 MINIO ?= bin/tools/minio@$(MINIO_VERSION)/bin/minio
 LINT_VENV := bin/tools/lint-venv
 # The packages whose goroutines share the most state.
-RACE_PACKAGES := ./test/replication/... ./test/protocol ./observer ./combine ./internal/admission ./internal/coordinator ./internal/multiraft/... ./internal/routing ./internal/store/...
+RACE_PACKAGES := ./test/replication/... ./test/protocol ./observer ./combine ./internal/store/admission ./internal/coordinator ./internal/multiraft/... ./internal/network/routing ./internal/store/...
 # The packages whose tests start processes, or run long workloads.
 SLOW_PACKAGE_PATTERN := /(test/(endtoend|faults|simulation)|internal/(bench|cli|launcher)|crawl/synthetic)$$
 # The packages whose tests exceed their real-time limits if other tests saturate the machine.
@@ -76,7 +76,7 @@ check-race: ## Run the tests of the core packages with the race detector.
 	GO="$(GO)" tools/race.sh $(RACE_PACKAGES)
 
 check-invariants: ## Run the tests of the engine and the store with the checks behind the build tag "invariants".
-	$(GO) test -tags invariants $(TEST_FLAGS) ./internal/lsm/... ./internal/mvcc ./internal/store/... ./test/protocol ./test/replication/sharding
+	$(GO) test -tags invariants $(TEST_FLAGS) ./internal/storage/lsm/... ./internal/storage/mvcc ./internal/store/... ./test/protocol ./test/replication/sharding
 
 check-links: $(VENV)/installed ## Compare link extraction with Python libraries on the WARC files in CUTWATER_CORPUS_DIR.
 	$(VENV)/bin/python test/linkcheck/compare.py "$${CUTWATER_CORPUS_DIR:?set it to a directory of WARC files}"
@@ -114,7 +114,7 @@ check-proxies: ## Run the commands through nginx and HAProxy while a gateway is 
 	CUTWATER_NGINX="$(NGINX)" CUTWATER_HAPROXY="$(HAPROXY)" $(GO) test -count=1 -run TestProxy $(TEST_FLAGS) ./test/endtoend
 
 check-s3: $(MINIO) ## Run the commands against a MinIO server, with throttling and broken transfers.
-	CUTWATER_MINIO="$(abspath $(MINIO))" $(GO) test -count=1 -run TestS3 $(TEST_FLAGS) ./internal/location ./internal/backup ./internal/cli
+	CUTWATER_MINIO="$(abspath $(MINIO))" $(GO) test -count=1 -run TestS3 $(TEST_FLAGS) ./internal/jobs/location ./internal/jobs/backup ./internal/cli
 
 bin/tools/minio@%/bin/minio:
 	micromamba create --quiet --yes --prefix $(CURDIR)/bin/tools/minio@$* --channel conda-forge minio-server=$*

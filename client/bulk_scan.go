@@ -8,7 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

@@ -6,8 +6,8 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/cutwater/cutwater/internal/migration"
-	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/internal/protocol/migration"
+	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

@@ -12,8 +12,8 @@ func TestPublicPackagesImportNoStorageEngine(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "./...", "../observer/...", "../combine/...", "../linkindex", "../crawl").Output()
 	require.NoError(t, err)
 	paths := strings.Fields(string(output))
-	require.Contains(t, paths, "github.com/cutwater/cutwater/internal/rowcodec")
+	require.Contains(t, paths, "github.com/cutwater/cutwater/internal/protocol/rowcodec")
 	for _, path := range paths {
-		require.NotRegexp(t, `cutwater/internal/(lsm|mvcc|store|multiraft|diskspace)\b|pebble|sentry`, path)
+		require.NotRegexp(t, `cutwater/internal/(storage/(lsm|mvcc|diskspace)|store|multiraft)\b|pebble|sentry`, path)
 	}
 }

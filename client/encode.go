@@ -10,8 +10,8 @@ import (
 
 	"github.com/cockroachdb/crlib/crbytes"
 
-	"github.com/cutwater/cutwater/internal/rowcodec"
-	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/network/rpc"
+	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
 )
 
 // encodedRows is the sorted writes of a buffer as one batch. It aliases the buffer,

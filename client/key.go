@@ -3,7 +3,7 @@ package client
 import (
 	"fmt"
 
-	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
 )
 
 // The limits on keys and transactions, in bytes.

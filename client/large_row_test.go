@@ -11,7 +11,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/network/rpc"
 )
 
 func listColumns[Result any](t *testing.T, results iter.Seq2[Result, error], getColumn func(Result) string) (columns []string) {

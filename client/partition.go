@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
 )
 
 // MaxPartitionCount bounds Partition.Count in an export, backup, restore or change feed.

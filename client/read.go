@@ -7,8 +7,8 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/cutwater/cutwater/internal/routing"
-	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/internal/network/routing"
+	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

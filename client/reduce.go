@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cutwater/cutwater/internal/reduce"
+	"github.com/cutwater/cutwater/internal/protocol/reduce"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

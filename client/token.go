@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/network/routing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/network/routing"
 )
 
 var sampleToken = Token{timestamp: 471658920384921601, timelineID: routing.TimelineID{1, 2, 3, 15: 0xff}, kind: commitToken}

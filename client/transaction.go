@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
 )
 
 // ReadWriter is a transaction without the means to commit it. Its reads see its

@@ -19,12 +19,12 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest/memnet"
+	"github.com/cutwater/cutwater/internal/base/sealed"
 	"github.com/cutwater/cutwater/internal/coordinator"
-	"github.com/cutwater/cutwater/internal/memory"
+	"github.com/cutwater/cutwater/internal/network/tunnel"
 	"github.com/cutwater/cutwater/internal/node"
-	"github.com/cutwater/cutwater/internal/sealed"
+	"github.com/cutwater/cutwater/internal/process/memory"
 	"github.com/cutwater/cutwater/internal/store"
-	"github.com/cutwater/cutwater/internal/tunnel"
 )
 
 // waitTimeout only ends a test whose cluster will never serve, or never catch up.

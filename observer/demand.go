@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/workerclient"
+	"github.com/cutwater/cutwater/internal/protocol/workerclient"
 )
 
 const (

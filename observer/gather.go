@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/queue"
-	"github.com/cutwater/cutwater/internal/rpc"
-	"github.com/cutwater/cutwater/internal/workerclient"
+	"github.com/cutwater/cutwater/internal/base/queue"
+	"github.com/cutwater/cutwater/internal/network/rpc"
+	"github.com/cutwater/cutwater/internal/protocol/workerclient"
 )
 
 const (

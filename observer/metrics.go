@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/monitor"
+	"github.com/cutwater/cutwater/internal/process/monitor"
 )
 
 // runMetrics is a prometheus.Collector of one observer's transactions in one worker.

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/workerclient"
+	"github.com/cutwater/cutwater/internal/protocol/workerclient"
 )
 
 // newTestGatherer returns a gatherer of store 1 that is not running.

@@ -17,9 +17,9 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
-	"github.com/cutwater/cutwater/internal/timing"
-	"github.com/cutwater/cutwater/internal/tunnel"
-	"github.com/cutwater/cutwater/internal/workerclient"
+	"github.com/cutwater/cutwater/internal/network/tunnel"
+	"github.com/cutwater/cutwater/internal/protocol/timing"
+	"github.com/cutwater/cutwater/internal/protocol/workerclient"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/proto/pb"
 )

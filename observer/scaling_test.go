@@ -20,7 +20,7 @@ import (
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
-	"github.com/cutwater/cutwater/internal/tunnel"
+	"github.com/cutwater/cutwater/internal/network/tunnel"
 	"github.com/cutwater/cutwater/observer"
 )
 

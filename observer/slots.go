@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/base/queue"
 )
 
 const (

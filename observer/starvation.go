@@ -3,7 +3,7 @@ package observer
 import (
 	"time"
 
-	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/network/rpc"
 )
 
 // A worker without CPU still renews its assignment and its claims. Slow runs do not tell it from an

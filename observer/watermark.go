@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/network/rpc"
 )
 
 // maxNamedRows is how many rows the message of a BlockedError names.

@@ -5,7 +5,7 @@ set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 go=${GO:-go}
 commit_time=$(git log -1 --format=%ct)
-version=$(sed -n 's/^const Release = "\(.*\)"$/\1/p' internal/rpc/build.go)
+version=$(sed -n 's/^const Release = "\(.*\)"$/\1/p' internal/network/rpc/build.go)
 export CGO_ENABLED=0 GOOS=linux
 # The manual and every file to which it links. test/install/run.sh checks the links.
 document_paths=(LICENSE README.md CHANGELOG.md CONTRIBUTING.md docs images journal deploy examples python bench proto/cutwater

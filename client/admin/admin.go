@@ -6,9 +6,9 @@ import (
 	"context"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/routing"
-	"github.com/cutwater/cutwater/internal/rowcodec"
-	"github.com/cutwater/cutwater/internal/sealed"
+	"github.com/cutwater/cutwater/internal/base/sealed"
+	"github.com/cutwater/cutwater/internal/network/routing"
+	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

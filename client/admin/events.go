@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/network/routing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

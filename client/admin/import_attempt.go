@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/network/routing"
 )
 
 // A restore or an initial load takes many steps, between which the cluster may be replaced or rolled

@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/migration"
-	"github.com/cutwater/cutwater/internal/nonce"
-	"github.com/cutwater/cutwater/internal/routing"
-	"github.com/cutwater/cutwater/internal/rowcodec"
-	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/base/nonce"
+	"github.com/cutwater/cutwater/internal/network/routing"
+	"github.com/cutwater/cutwater/internal/network/rpc"
+	"github.com/cutwater/cutwater/internal/protocol/migration"
+	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

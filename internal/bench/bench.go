@@ -18,10 +18,10 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl/synthetic"
-	"github.com/cutwater/cutwater/internal/emulateddisk"
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 	"github.com/cutwater/cutwater/internal/launcher"
-	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/network/rpc"
+	"github.com/cutwater/cutwater/internal/storage/emulateddisk"
 )
 
 // ErrInvalidOptions is wrapped by the errors of Run that a field of Options causes.

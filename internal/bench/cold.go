@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/emulateddisk"
 	"github.com/cutwater/cutwater/internal/launcher"
+	"github.com/cutwater/cutwater/internal/storage/emulateddisk"
 )
 
 const defaultColdReadDelay = 2 * time.Millisecond

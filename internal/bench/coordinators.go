@@ -11,7 +11,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/coordinator/oracle"
 	"github.com/cutwater/cutwater/internal/launcher"
-	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/network/routing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

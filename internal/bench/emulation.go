@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/cutwater/cutwater/internal/emulateddisk"
 	"github.com/cutwater/cutwater/internal/launcher"
+	"github.com/cutwater/cutwater/internal/storage/emulateddisk"
 )
 
 // zoneCount is also the number of coordinators of a local cluster.

@@ -14,7 +14,7 @@ import (
 	"github.com/cutwater/cutwater/internal/bench"
 	"github.com/cutwater/cutwater/internal/cli"
 	"github.com/cutwater/cutwater/internal/launcher"
-	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/network/rpc"
 	"github.com/cutwater/cutwater/test/environment"
 )
 

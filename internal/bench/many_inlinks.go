@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/crawl"
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 	"github.com/cutwater/cutwater/linkindex"
 )
 

@@ -12,8 +12,8 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/launcher"
-	"github.com/cutwater/cutwater/internal/routing"
-	"github.com/cutwater/cutwater/internal/security"
+	"github.com/cutwater/cutwater/internal/network/routing"
+	"github.com/cutwater/cutwater/internal/network/security"
 )
 
 // clientStartTime delays a schedule, so that starting its goroutines is not taken for latency.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl/jsonl"
-	"github.com/cutwater/cutwater/internal/loader"
+	"github.com/cutwater/cutwater/internal/jobs/loader"
 )
 
 // PreloadMethod is the path by which the preload reaches the stores.

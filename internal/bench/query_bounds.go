@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 )
 
 // requestRecord describes the acknowledged request with the changes from StartIndex to EndIndex.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/crawl"
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 )
 
 // queryTargetCount is the number of draws of a target in the queries scenario.

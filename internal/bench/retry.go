@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/network/rpc"
 )
 
 const (

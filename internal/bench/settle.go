@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 	"github.com/cutwater/cutwater/internal/launcher"
-	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/internal/protocol/timing"
 )
 
 const (

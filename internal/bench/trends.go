@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 )
 
 const (

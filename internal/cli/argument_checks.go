@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/cutwater/cutwater/crawl/domain"
-	"github.com/cutwater/cutwater/internal/location"
+	"github.com/cutwater/cutwater/internal/jobs/location"
 )
 
 // This file rejects the arguments with which a command would succeed, but not as intended.

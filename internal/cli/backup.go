@@ -17,10 +17,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/backup"
-	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/internal/location"
-	"github.com/cutwater/cutwater/internal/migration"
+	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/jobs/backup"
+	"github.com/cutwater/cutwater/internal/jobs/location"
+	"github.com/cutwater/cutwater/internal/protocol/migration"
 )
 
 const (

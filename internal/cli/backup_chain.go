@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/backup"
-	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/internal/location"
-	"github.com/cutwater/cutwater/internal/migration"
+	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/jobs/backup"
+	"github.com/cutwater/cutwater/internal/jobs/location"
+	"github.com/cutwater/cutwater/internal/protocol/migration"
 )
 
 const fullBackupAdvice = "take a full backup, with a --retain-changes that lasts until the next one"

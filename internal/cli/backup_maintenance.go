@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cutwater/cutwater/internal/backup"
-	"github.com/cutwater/cutwater/internal/location"
+	"github.com/cutwater/cutwater/internal/jobs/backup"
+	"github.com/cutwater/cutwater/internal/jobs/location"
 )
 
 // These commands work on the files of backups, and need no cluster.

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/backup"
-	"github.com/cutwater/cutwater/internal/location"
-	"github.com/cutwater/cutwater/internal/migration"
+	"github.com/cutwater/cutwater/internal/jobs/backup"
+	"github.com/cutwater/cutwater/internal/jobs/location"
+	"github.com/cutwater/cutwater/internal/protocol/migration"
 	"github.com/cutwater/cutwater/linkindex"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/migration"
+	"github.com/cutwater/cutwater/internal/protocol/migration"
 )
 
 func TestUpgradeMaintenanceAndEventsCommands(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/internal/security"
+	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/network/security"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cutwater/cutwater/internal/fileio"
-	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/internal/location"
+	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/base/fileio"
+	"github.com/cutwater/cutwater/internal/jobs/location"
 )
 
 // An export replaces only the files that an export has written, since a crawl may have the same names.

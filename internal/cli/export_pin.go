@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/network/rpc"
 )
 
 // Each request for a segment extends the pin of its snapshot by at least a minute.

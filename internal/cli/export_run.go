@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/fileio"
-	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/internal/location"
+	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/base/fileio"
+	"github.com/cutwater/cutwater/internal/jobs/location"
 )
 
 // exportCheckpointVersion excludes the checkpoints of releases that omitted checksums, or fields of a row.

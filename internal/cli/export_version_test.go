@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/internal/fileio"
-	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/internal/location"
+	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/base/fileio"
+	"github.com/cutwater/cutwater/internal/jobs/location"
 )
 
 // Failure: --resume publishes the segments of an earlier release, which lack last_seen_at or omits_links.

@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/internal/fileio"
-	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/internal/loader"
+	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/base/fileio"
+	"github.com/cutwater/cutwater/internal/jobs/loader"
 )
 
 // writeCrawlFiles writes a plain, a compressed and a WARC file, each with pageCount

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/crawl/warc"
-	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/internal/loader"
+	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/jobs/loader"
 )
 
 // inputIDFormat has loader.Loader.HashFiles, and the numbers of rejected records, of responses without

@@ -19,7 +19,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 )
 
 // A jobFault happens at one request of a command.

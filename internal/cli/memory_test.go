@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/crawl"
-	"github.com/cutwater/cutwater/internal/memory"
+	"github.com/cutwater/cutwater/internal/process/memory"
 )
 
 func TestDefaultBudgetFitsTheAvailableMemory(t *testing.T) {

@@ -13,10 +13,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cutwater/cutwater/internal/monitor"
-	"github.com/cutwater/cutwater/internal/rpc"
-	"github.com/cutwater/cutwater/internal/security"
-	"github.com/cutwater/cutwater/internal/socket"
+	"github.com/cutwater/cutwater/internal/network/rpc"
+	"github.com/cutwater/cutwater/internal/network/security"
+	"github.com/cutwater/cutwater/internal/network/socket"
+	"github.com/cutwater/cutwater/internal/process/monitor"
 )
 
 const debugUsage = "also serve /debug/pprof/ on the monitoring address"

@@ -16,8 +16,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cutwater/cutwater/internal/memory"
-	"github.com/cutwater/cutwater/internal/monitor"
+	"github.com/cutwater/cutwater/internal/process/memory"
+	"github.com/cutwater/cutwater/internal/process/monitor"
 )
 
 const (

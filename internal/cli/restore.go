@@ -15,9 +15,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/backup"
-	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/internal/migration"
+	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/jobs/backup"
+	"github.com/cutwater/cutwater/internal/protocol/migration"
 )
 
 // defaultRestoreParallelism lets a shard build each file from several chunks.

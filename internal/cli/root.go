@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/grpclog"
 
-	"github.com/cutwater/cutwater/internal/monitor"
+	"github.com/cutwater/cutwater/internal/process/monitor"
 )
 
 // The exit codes of every command.

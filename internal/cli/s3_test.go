@@ -20,10 +20,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/internal/loader"
-	"github.com/cutwater/cutwater/internal/location"
-	"github.com/cutwater/cutwater/internal/location/s3test"
+	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/jobs/loader"
+	"github.com/cutwater/cutwater/internal/jobs/location"
+	"github.com/cutwater/cutwater/internal/jobs/location/s3test"
 )
 
 const testBucketURL = "s3://" + s3test.Bucket

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cutwater/cutwater/internal/launcher"
-	"github.com/cutwater/cutwater/internal/security"
+	"github.com/cutwater/cutwater/internal/network/security"
 )
 
 func newUpCommand() *cobra.Command {

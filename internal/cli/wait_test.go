@@ -16,7 +16,7 @@ import (
 
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest/memnet"
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 )
 
 func TestWaitListsEachCauseOnceAndEachQuarantinedPage(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/go-faster/jx"
 
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 )
 
 // eventFormatter writes the values of an event's fields in their order, separated by tabs.

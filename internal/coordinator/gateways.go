@@ -3,7 +3,7 @@ package coordinator
 import (
 	"context"
 
-	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/internal/protocol/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

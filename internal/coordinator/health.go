@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/health"
 	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/multiraft/health"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

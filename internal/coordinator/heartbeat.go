@@ -9,7 +9,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/coordinator/directory"
 	"github.com/cutwater/cutwater/internal/coordinator/leadership"
-	"github.com/cutwater/cutwater/internal/migration"
+	"github.com/cutwater/cutwater/internal/protocol/migration"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/base/queue"
 	"github.com/cutwater/cutwater/internal/coordinator/assignment"
 	"github.com/cutwater/cutwater/internal/coordinator/balancer"
 	"github.com/cutwater/cutwater/internal/coordinator/directory"
@@ -15,8 +16,7 @@ import (
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
 	"github.com/cutwater/cutwater/internal/coordinator/rebuild"
 	"github.com/cutwater/cutwater/internal/coordinator/recorder"
-	"github.com/cutwater/cutwater/internal/queue"
-	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/network/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

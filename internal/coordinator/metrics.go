@@ -3,7 +3,7 @@ package coordinator
 import (
 	"time"
 
-	"github.com/cutwater/cutwater/internal/monitor"
+	"github.com/cutwater/cutwater/internal/process/monitor"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

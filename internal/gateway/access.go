@@ -3,9 +3,9 @@ package gateway
 import (
 	"net/http"
 
-	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/internal/security"
-	"github.com/cutwater/cutwater/internal/socket"
+	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/network/security"
+	"github.com/cutwater/cutwater/internal/network/socket"
 )
 
 // accessPolicy decides which requests a gateway serves.

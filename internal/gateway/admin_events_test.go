@@ -9,7 +9,7 @@ import (
 
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/security"
+	"github.com/cutwater/cutwater/internal/network/security"
 )
 
 func TestAdminRequestsAreRecordedWithTheirTokenName(t *testing.T) {

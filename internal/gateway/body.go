@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/internal/gateway/transfer"
+	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/api/transfer"
 )
 
 // discardIdleTimeout ends the reading of a refused body whose client has stopped sending.

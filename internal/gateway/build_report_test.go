@@ -11,8 +11,8 @@ import (
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
-	"github.com/cutwater/cutwater/internal/sealed"
-	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/internal/base/sealed"
+	"github.com/cutwater/cutwater/internal/protocol/timing"
 )
 
 // Failure: finalize still sees the report of the old release, and refuses an upgraded gateway.

@@ -5,7 +5,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 	"github.com/cutwater/cutwater/internal/gateway/ingest"
 )
 

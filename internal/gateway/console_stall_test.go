@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/cutwater/cutwater/client/admin"
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 )
 
 // openChangedOverview opens the console of a healthy cluster, and then applies changeOverview to each overview.

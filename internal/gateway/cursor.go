@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 )
 
 // A cursor is, in base64url: a checksum, the token of the snapshot, a space, and the last position

@@ -18,12 +18,12 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/gateway/transfer"
-	"github.com/cutwater/cutwater/internal/memory"
-	"github.com/cutwater/cutwater/internal/monitor"
-	"github.com/cutwater/cutwater/internal/sealed"
-	"github.com/cutwater/cutwater/internal/security"
-	"github.com/cutwater/cutwater/internal/socket"
+	"github.com/cutwater/cutwater/internal/api/transfer"
+	"github.com/cutwater/cutwater/internal/base/sealed"
+	"github.com/cutwater/cutwater/internal/network/security"
+	"github.com/cutwater/cutwater/internal/network/socket"
+	"github.com/cutwater/cutwater/internal/process/memory"
+	"github.com/cutwater/cutwater/internal/process/monitor"
 )
 
 const (

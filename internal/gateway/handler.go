@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/internal/gateway/transfer"
-	"github.com/cutwater/cutwater/internal/security"
+	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/api/transfer"
+	"github.com/cutwater/cutwater/internal/network/security"
 )
 
 // request is an HTTP request with its parsed query string.

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/internal/monitor"
-	"github.com/cutwater/cutwater/internal/sealed"
+	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/base/sealed"
+	"github.com/cutwater/cutwater/internal/process/monitor"
 	"github.com/cutwater/cutwater/linkindex"
 )
 

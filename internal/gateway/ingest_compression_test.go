@@ -14,7 +14,7 @@ import (
 
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/crawl"
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 )
 
 func TestUploadCommitsNothingOfMemberWithWrongChecksum(t *testing.T) {

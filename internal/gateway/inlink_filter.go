@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 	"github.com/cutwater/cutwater/linkindex"
 )
 

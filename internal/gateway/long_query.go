@@ -4,7 +4,7 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 )
 
 // maxQueryBodyBytes holds the longest cursor and URL, with every byte escaped.

@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"github.com/cutwater/cutwater/crawl/urlnorm"
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client/admin"
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
 )

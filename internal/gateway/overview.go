@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client/admin"
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 )
 
 var shardStates = []string{api.ShardUnavailable, api.ShardDegraded, api.ShardMoving, api.ShardHealthy}

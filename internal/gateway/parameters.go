@@ -10,7 +10,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl/domain"
 	"github.com/cutwater/cutwater/crawl/urlnorm"
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 )
 
 // parseQueryString sets r.parameters and returns the request's timeout. It

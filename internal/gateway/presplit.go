@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/cutwater/cutwater/client/admin"
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 	"github.com/cutwater/cutwater/linkindex"
 )
 

@@ -13,7 +13,7 @@ import (
 	"github.com/cutwater/cutwater/crawl/input"
 	"github.com/cutwater/cutwater/crawl/jsonl"
 	"github.com/cutwater/cutwater/crawl/revisit"
-	"github.com/cutwater/cutwater/internal/singlecore"
+	"github.com/cutwater/cutwater/internal/process/singlecore"
 )
 
 // maxSequentialBodyBytes is the size up to which one goroutine parses a body of

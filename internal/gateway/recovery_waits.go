@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/cutwater/cutwater/client/admin"
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 )
 
 // maxNamedRecoveryWaits bounds the waits that an error message names. It covers those of

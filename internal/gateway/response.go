@@ -11,7 +11,7 @@ import (
 
 	"github.com/segmentio/asm/utf8"
 
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 	"github.com/cutwater/cutwater/internal/gateway/export"
 	"github.com/cutwater/cutwater/linkindex"
 )

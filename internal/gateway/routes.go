@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/security"
+	"github.com/cutwater/cutwater/internal/network/security"
 )
 
 // queryTimeout bounds a query or status request that names no timeout.

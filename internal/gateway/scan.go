@@ -9,7 +9,7 @@ import (
 	"iter"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 )
 
 // maxScanPageBytes is the size of escaped text after which a page takes no further entry.

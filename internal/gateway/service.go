@@ -12,7 +12,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/changefeed"
 	"github.com/cutwater/cutwater/internal/gateway/ingest"
-	"github.com/cutwater/cutwater/internal/workerclient"
+	"github.com/cutwater/cutwater/internal/protocol/workerclient"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
 )

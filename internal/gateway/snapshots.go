@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/network/rpc"
 )
 
 // snapshotRetryDelay lets a lagging stable timestamp pass the safe point or the start of a history.

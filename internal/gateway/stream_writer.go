@@ -4,9 +4,9 @@ import (
 	"encoding/json"
 	"net/http"
 
-	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/internal/gateway/transfer"
-	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/api/transfer"
+	"github.com/cutwater/cutwater/internal/base/queue"
 )
 
 // streamPaths lists the routes that respond through a streamWriter.

@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/cutwater/cutwater/internal/security"
+	"github.com/cutwater/cutwater/internal/network/security"
 )
 
 // maxHeldToFreeRatio bounds what one token holds of a sharedSemaphore, relative to what stays

@@ -6,7 +6,7 @@ import (
 	"errors"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 )
 
 // A handler gets its tokens only through acceptToken, which checks and records them. Its calls are

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/network/rpc"
 )
 
 // upgradeCheckInterval is the delay after a failed upgrade, and between the checks for a

@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 )
 
 const rollbackWarning = "the data directory was rolled back, so later commits are lost and a new history starts; run verify --repair, and ingest the recent input again"

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/memory"
+	"github.com/cutwater/cutwater/internal/process/memory"
 )
 
 // Defaults of a new cluster.

@@ -13,9 +13,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/fileio"
+	"github.com/cutwater/cutwater/internal/base/fileio"
+	"github.com/cutwater/cutwater/internal/network/rpc"
 	storednode "github.com/cutwater/cutwater/internal/node"
-	"github.com/cutwater/cutwater/internal/rpc"
 )
 
 // Entries of the data directory, beside one directory per coordinator and store.

@@ -3,7 +3,7 @@ package launcher
 import (
 	"context"
 
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 )
 
 // checkServing returns nil if the gateway has opened the index.

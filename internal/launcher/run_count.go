@@ -10,10 +10,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/cutwater/cutwater/internal/fileio"
+	"github.com/cutwater/cutwater/internal/base/fileio"
+	"github.com/cutwater/cutwater/internal/base/nonce"
 	"github.com/cutwater/cutwater/internal/multiraft/restart"
 	storednode "github.com/cutwater/cutwater/internal/node"
-	"github.com/cutwater/cutwater/internal/nonce"
 )
 
 // No node can tell a consistent copy from an earlier run from a directory that has since run on

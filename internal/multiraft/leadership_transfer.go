@@ -7,9 +7,9 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/cutwater/cutwater/internal/health"
-	"github.com/cutwater/cutwater/internal/rpc"
-	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/internal/multiraft/health"
+	"github.com/cutwater/cutwater/internal/network/rpc"
+	"github.com/cutwater/cutwater/internal/protocol/timing"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/internal/protocol/timing"
 )
 
 // minMeanInterval keeps a heartbeat that closely follows another from reporting no sample.

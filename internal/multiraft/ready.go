@@ -3,7 +3,7 @@ package multiraft
 import (
 	"time"
 
-	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/internal/protocol/timing"
 )
 
 // handleReady starts the replica's pending work. Messages and writes leave at the end of the loop's iteration.

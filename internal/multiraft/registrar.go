@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/base/queue"
 )
 
 const (

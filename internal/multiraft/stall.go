@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/health"
+	"github.com/cutwater/cutwater/internal/multiraft/health"
 	"github.com/cutwater/cutwater/internal/multiraft/replica"
-	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/internal/protocol/timing"
 )
 
 // A leader sends heartbeats without its disk or its state machine, so no follower times it

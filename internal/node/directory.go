@@ -13,10 +13,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"github.com/cutwater/cutwater/internal/diskspace"
-	"github.com/cutwater/cutwater/internal/migration"
+	"github.com/cutwater/cutwater/internal/base/nonce"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
-	"github.com/cutwater/cutwater/internal/nonce"
+	"github.com/cutwater/cutwater/internal/protocol/migration"
+	"github.com/cutwater/cutwater/internal/storage/diskspace"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

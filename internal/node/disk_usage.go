@@ -3,8 +3,8 @@ package node
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/cutwater/cutwater/internal/diskspace"
-	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/network/rpc"
+	"github.com/cutwater/cutwater/internal/storage/diskspace"
 )
 
 // syncOverheadBytes is the page that a sync writes out partly filled, and that the

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/health"
 	"github.com/cutwater/cutwater/internal/multiraft"
-	"github.com/cutwater/cutwater/internal/rpc"
-	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/internal/multiraft/health"
+	"github.com/cutwater/cutwater/internal/network/rpc"
+	"github.com/cutwater/cutwater/internal/protocol/timing"
 )
 
 // A HealthSampler returns the state of a node and of its replicas. It may be called concurrently.

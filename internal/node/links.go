@@ -1,6 +1,6 @@
 package node
 
-import "github.com/cutwater/cutwater/internal/tunnel"
+import "github.com/cutwater/cutwater/internal/network/tunnel"
 
 // AttachLinks makes the node's later connections follow the paths of links, and makes
 // the node forward those of other processes. Call it before Serve and NewHost.

@@ -1,6 +1,6 @@
 package node
 
-import "github.com/cutwater/cutwater/internal/monitor"
+import "github.com/cutwater/cutwater/internal/process/monitor"
 
 func (n *Node) readDiskMetrics(scrape monitor.Scrape) {
 	usage, err := n.FS.GetDiskUsage(n.DataDirectory)

@@ -8,9 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/internal/admission"
-	"github.com/cutwater/cutwater/internal/diskspace"
-	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
+	"github.com/cutwater/cutwater/internal/storage/diskspace"
+	"github.com/cutwater/cutwater/internal/store/admission"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

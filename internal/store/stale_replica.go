@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
 	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/internal/store/reshard"
 	"github.com/cutwater/cutwater/proto/pb"

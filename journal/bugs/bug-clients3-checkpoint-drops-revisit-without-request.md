@@ -6,6 +6,6 @@
 
 **Fix.** It keeps those with a missing request pending too. Checkpoints of released versions have an older reader version, so their entries are already ignored.
 
-**Test.** `TestCheckpointRetriesRevisitWhoseRequestArrivesInLaterFile` in `internal/loader`.
+**Test.** `TestCheckpointRetriesRevisitWhoseRequestArrivesInLaterFile` in `internal/jobs/loader`.
 
 **Cost.** Each run parses such a file again until the request arrives.

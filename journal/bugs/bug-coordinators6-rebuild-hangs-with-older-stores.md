@@ -8,6 +8,6 @@
 
 **Fix:** protocol version 5 refuses version 4. Ending the rebuild without an old store's registration was rejected, since it would bring the loss back for that store.
 
-**Test:** `TestPeerWithoutRenewedRegistrationsIsRefused` in `internal/rpc`.
+**Test:** `TestPeerWithoutRenewedRegistrationsIsRefused` in `internal/network/rpc`.
 
 **Cost:** the upgrade from aba2d07 cannot roll, and Go programs must be rebuilt.

@@ -26,5 +26,5 @@
 
 **Leads of a model testing this fix, from one run each:**
 
-- With one store of v0.4.0, a stale client still stopped a rolled-back cluster: a new gateway reopened its client about 50 times with `ErrClusterReplaced`. Every router adopts a history from the responses of stores (`internal/routing/stream.go`). The restart that the manual requires excludes this trigger.
+- With one store of v0.4.0, a stale client still stopped a rolled-back cluster: a new gateway reopened its client about 50 times with `ErrClusterReplaced`. Every router adopts a history from the responses of stores (`internal/network/routing/stream.go`). The restart that the manual requires excludes this trigger.
 - `recover-shards` still waited after 107 s while all surviving stores were cut off from the coordinators. Whether this fix causes that is unknown.

@@ -6,7 +6,7 @@
 
 **Cause.** A change above the size of a request was sent alone and whole. JSON's escapes had tripled its size.
 
-**Fix.** After a proxy's 413, the client sends the body in parts of 512 KiB, by the protocol of `internal/gateway/transfer`. A line above the gateway's limit of 56 MiB is shortened to just above it, so that it fits an upload and is rejected alone. Gzip was rejected, since it only moves the limit.
+**Fix.** After a proxy's 413, the client sends the body in parts of 512 KiB, by the protocol of `internal/api/transfer`. A line above the gateway's limit of 56 MiB is shortened to just above it, so that it fits an upload and is rejected alone. Gzip was rejected, since it only moves the limit.
 
 **Tests.** `test_page_above_limit_of_proxy_is_sent_in_parts`, `test_upload_restarts_if_no_gateway_has_its_earlier_parts`, `test_change_above_limit_of_gateway_is_rejected_alone_through_proxy`.
 

@@ -12,7 +12,7 @@ The timeout came from fadfad4a, since which [no shard gets a term while one lack
 
 **Wrong guess:** that a copy from before it joined a shard is enough. A peer sends that store a snapshot, and the rebuild ends, both with fadfad4a and with its parent.
 
-**Fix:** the stores list their tombstones for `recover-shards`. It follows the removals from each shard's newest membership, as a replica does, and recovers the range if the last has no quorum (`internal/salvage/removals.go`). A removal with a quorum changes no plan. Tombstones on other stores than the members are ignored, since they may be of a discarded history.
+**Fix:** the stores list their tombstones for `recover-shards`. It follows the removals from each shard's newest membership, as a replica does, and recovers the range if the last has no quorum (`internal/recovery/salvage/removals.go`). A removal with a quorum changes no plan. Tombstones on other stores than the members are ignored, since they may be of a discarded history.
 
 If the removed voter's successor is a copy without the replica, the plan counts it until its loss is accepted, as the manual says. The command still times out before that, and its error now names this remedy.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-After a target lost 9.9 million of its 10 million links, every query for its first page took 2.0 s until garbage collection. With 4 million, only the first did. The leader's gaps (`internal/mvcc/gap.go`) were meant to skip such spans.
+After a target lost 9.9 million of its 10 million links, every query for its first page took 2.0 s until garbage collection. With 4 million, only the first did. The leader's gaps (`internal/storage/mvcc/gap.go`) were meant to skip such spans.
 
 ## Causes
 

@@ -22,7 +22,7 @@ The commit registry gets 700 calls a second from 24 stores. Their headers and go
 
 ## Gains
 
-CPU time of both ends in µs, from `go test ./internal/rpc -bench .` on a busy 32-core VM, with the interceptors disabled for the first column.
+CPU time of both ends in µs, from `go test ./internal/network/rpc -bench .` on a busy 32-core VM, with the interceptors disabled for the first column.
 
 | Round trip | gRPC | Frames |
 |---|---|---|

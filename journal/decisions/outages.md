@@ -6,7 +6,7 @@ On 30 stores at 50,000 changes a second, e3957db went from a p99 freshness of 1.
 
 ## Reproduction
 
-`bench` delays links with a proxy in front of each store and coordinator, and disks with `internal/emulateddisk` inside each node. FUSE, device-mapper and netem would need privileges, and a tracer stops the process at each system call. The price is one hidden flag of the nodes. The proxies also run in the load process, so a starved load process stalls all links.
+`bench` delays links with a proxy in front of each store and coordinator, and disks with `internal/storage/emulateddisk` inside each node. FUSE, device-mapper and netem would need privileges, and a tracer stops the process at each system call. The price is one hidden flag of the nodes. The proxies also run in the load process, so a starved load process stalls all links.
 
 `test/replication/freshness` has the same faults in virtual time, where CPU is free. It shows what the protocol alone costs:
 
@@ -25,7 +25,7 @@ The floor for a kill is the leader timeout of 1.2 s, plus an election and the st
 
 **Concurrent reads.** A get, a claim or a conditional write read its rows in turn. Now a reader that has spent 250 µs on one row starts three more, so warm requests start no goroutine. With 10 ms reads, a get of 52 rows went from 532 ms to 62, and a conditional write of 200 rows takes 41 ms. Claims and writes have their own read slots.
 
-**Background writes** paused twice as long as each sync, whatever the disk. They now pause by the delay that they have caused the log. In the model of `internal/iobudget`:
+**Background writes** paused twice as long as each sync, whatever the disk. They now pause by the delay that they have caused the log. In the model of `internal/storage/iobudget`:
 
 | Disk | Background share of the time | The log waits |
 |---|---|---|

@@ -31,7 +31,7 @@ With the build tag `invariants`, each file is read back and compared with its en
 
 ## Earlier formats
 
-Most of them are protobuf fields whose zero value means "earlier", and so have no reader to move. `internal/migration` has the version numbers and the rules that are functions of stored messages. These stay where they are: the schema upgrade in `linkindex`, which may import only public packages, and single conditions inside current decoders, such as the run list without partitions.
+Most of them are protobuf fields whose zero value means "earlier", and so have no reader to move. `internal/protocol/migration` has the version numbers and the rules that are functions of stored messages. These stay where they are: the schema upgrade in `linkindex`, which may import only public packages, and single conditions inside current decoders, such as the run list without partitions.
 
 ## Cost
 

@@ -15,7 +15,7 @@ The monitor sleeps while a process is idle. The first system call wakes it, and 
 
 ## The changes
 
-- **Raw calls.** `internal/socket` reads and writes with `RawSyscall`, inside the callbacks of `syscall.RawConn`, so deadlines and waits are unchanged. A sleeping monitor preempts nothing until the next timer, so transfers of 64 KiB or more use ordinary calls.
+- **Raw calls.** `internal/network/socket` reads and writes with `RawSyscall`, inside the callbacks of `syscall.RawConn`, so deadlines and waits are unchanged. A sleeping monitor preempts nothing until the next timer, so transfers of 64 KiB or more use ordinary calls.
 - **Goroutine pool.** A store's stream keeps four idle goroutines, with their grown stacks.
 
 ## Measurements

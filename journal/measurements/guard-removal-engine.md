@@ -2,7 +2,7 @@
 
 ## Method
 
-Each guard of `internal/lsm`, the collector and the store's checkpoints was removed by itself
+Each guard of `internal/storage/lsm`, the collector and the store's checkpoints was removed by itself
 (`go test -overlay`), and the unit tests of `internal/{lsm,mvcc,store}` were run. The machine
 was busy. Cluster tests cannot stop a compaction halfway, so `internal/store` first got a
 fixture with no peers and no background jobs, in which a test applies the entries itself.

@@ -9,7 +9,7 @@ transaction, garbage collection and observer protocols have a test that notices 
 
 A copy of commit 207d765 was built 57 times, each time with one guard removed or inverted
 (`go test -overlay`). Each build ran the tests of `test/protocol`, `client` and `observer`,
-and those of `internal/mvcc` for a guard in that package. The unchanged copy passed.
+and those of `internal/storage/mvcc` for a guard in that package. The unchanged copy passed.
 
 53 removals were caught. The four marked * survived; each got a test, which was then seen to
 fail without its guard.

@@ -211,7 +211,7 @@ class Transport:
     def _send_parts(
         self, method: str, path: str, parameters: Mapping[str, object], body: bytes, headers: Mapping[str, str], sender_id: str, checksum: int
     ) -> Any:
-        """Send body in several requests, by the protocol of internal/gateway/transfer. The gateway discards an earlier upload of sender_id."""
+        """Send body in several requests, by the protocol of internal/api/transfer. The gateway discards an earlier upload of sender_id."""
         upload_id = f"{sender_id}.{uuid.uuid4().hex}"
         for offset in range(0, len(body), MAX_REQUEST_BYTES):
             part_headers = {**headers, "Cutwater-Upload-Length": str(len(body)), "Cutwater-Upload-Part": f"{upload_id} {offset} {checksum:x}"}

@@ -16,7 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 	"github.com/cutwater/cutwater/internal/launcher"
 	"github.com/cutwater/cutwater/test/reference"
 )

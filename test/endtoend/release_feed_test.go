@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/internal/migration"
+	"github.com/cutwater/cutwater/internal/protocol/migration"
 )
 
 func TestRollingUpgradeEndsPartitionedFeedOfPausedGateway(t *testing.T) {

@@ -14,11 +14,11 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/backup"
+	"github.com/cutwater/cutwater/internal/api"
 	"github.com/cutwater/cutwater/internal/cli"
 	"github.com/cutwater/cutwater/internal/gateway"
-	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/internal/location"
+	"github.com/cutwater/cutwater/internal/jobs/backup"
+	"github.com/cutwater/cutwater/internal/jobs/location"
 	"github.com/cutwater/cutwater/test/faults/workload"
 )
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/network/rpc"
 	"github.com/cutwater/cutwater/test/faults/network"
 )
 

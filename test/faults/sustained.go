@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/network/rpc"
 	"github.com/cutwater/cutwater/test/faults/operator"
 )
 

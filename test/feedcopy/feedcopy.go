@@ -12,7 +12,7 @@ import (
 	"strings"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/api"
 )
 
 const maxListedDifferences = 20

@@ -15,11 +15,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/internal/lsm"
-	"github.com/cutwater/cutwater/internal/lsm/compaction"
-	"github.com/cutwater/cutwater/internal/lsm/kv"
-	"github.com/cutwater/cutwater/internal/lsm/table"
-	"github.com/cutwater/cutwater/internal/lsm/transfer"
+	"github.com/cutwater/cutwater/internal/storage/lsm"
+	"github.com/cutwater/cutwater/internal/storage/lsm/compaction"
+	"github.com/cutwater/cutwater/internal/storage/lsm/kv"
+	"github.com/cutwater/cutwater/internal/storage/lsm/table"
+	"github.com/cutwater/cutwater/internal/storage/lsm/transfer"
 )
 
 // Path is that of a fixture's directory.

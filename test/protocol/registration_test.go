@@ -12,8 +12,8 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/rowcodec"
-	"github.com/cutwater/cutwater/internal/workerclient"
+	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
+	"github.com/cutwater/cutwater/internal/protocol/workerclient"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/proto/pb"
 )

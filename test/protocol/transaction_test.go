@@ -3,7 +3,7 @@ package protocol_test
 import (
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
 )
 
 // RowsGenerator generates sorted, distinct row keys, many with common prefixes.

@@ -17,7 +17,7 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/internal/gateway"
-	"github.com/cutwater/cutwater/internal/tunnel"
+	"github.com/cutwater/cutwater/internal/network/tunnel"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/test/faults/network"

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/cutwater/cutwater/internal/salvage"
+	"github.com/cutwater/cutwater/internal/recovery/salvage"
 )
 
 // prepareLostQuorum wipes two stores at once in the first round, and follows the runbook. Only the

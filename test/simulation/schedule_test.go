@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/network/rpc"
 	"github.com/cutwater/cutwater/test/faults/operator"
 )
 

@@ -12,7 +12,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/cutwater/cutwater/internal/monitor"
+	"github.com/cutwater/cutwater/internal/process/monitor"
 	"github.com/cutwater/cutwater/internal/store/events"
 	"github.com/cutwater/cutwater/proto/pb"
 )

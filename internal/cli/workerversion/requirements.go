@@ -2,7 +2,7 @@
 // It does not import linkindex, whose tests use it through clustertest.
 package workerversion
 
-import "github.com/cutwater/cutwater/internal/migration"
+import "github.com/cutwater/cutwater/internal/protocol/migration"
 
 // GetRequirements returns the value of node.Config.WorkerRequirements.
 func GetRequirements() migration.WorkerRequirements {

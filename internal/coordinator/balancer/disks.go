@@ -7,9 +7,9 @@ import (
 	"math"
 	"slices"
 
-	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
-	"github.com/cutwater/cutwater/internal/diskspace"
+	"github.com/cutwater/cutwater/internal/storage/diskspace"
+	"github.com/cutwater/cutwater/internal/store/admission"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

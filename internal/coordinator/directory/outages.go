@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
-	"github.com/cutwater/cutwater/internal/migration"
-	"github.com/cutwater/cutwater/internal/rpc"
-	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/internal/network/rpc"
+	"github.com/cutwater/cutwater/internal/protocol/migration"
+	"github.com/cutwater/cutwater/internal/protocol/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

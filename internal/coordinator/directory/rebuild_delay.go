@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
-	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/internal/protocol/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

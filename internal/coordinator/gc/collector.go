@@ -12,12 +12,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/cutwater/cutwater/internal/base/queue"
 	"github.com/cutwater/cutwater/internal/coordinator/leadership"
 	"github.com/cutwater/cutwater/internal/coordinator/oracle"
-	"github.com/cutwater/cutwater/internal/queue"
-	"github.com/cutwater/cutwater/internal/rowcodec"
-	"github.com/cutwater/cutwater/internal/rpc"
-	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/internal/network/rpc"
+	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
+	"github.com/cutwater/cutwater/internal/protocol/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/base/nonce"
+	"github.com/cutwater/cutwater/internal/network/rpc"
 	"github.com/cutwater/cutwater/internal/node"
-	"github.com/cutwater/cutwater/internal/nonce"
-	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

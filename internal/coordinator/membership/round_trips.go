@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/health"
-	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/internal/multiraft/health"
+	"github.com/cutwater/cutwater/internal/protocol/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

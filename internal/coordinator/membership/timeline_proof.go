@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/network/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/migration"
+	"github.com/cutwater/cutwater/internal/protocol/migration"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

@@ -7,9 +7,9 @@ import (
 
 	"github.com/cutwater/cutwater/internal/coordinator/eventlog"
 	"github.com/cutwater/cutwater/internal/coordinator/registry"
-	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/internal/multiraft"
-	"github.com/cutwater/cutwater/internal/shardmap"
+	"github.com/cutwater/cutwater/internal/network/shardmap"
+	"github.com/cutwater/cutwater/internal/protocol/migration"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

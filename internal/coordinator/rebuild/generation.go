@@ -14,8 +14,8 @@ import (
 
 	"github.com/cutwater/cutwater/internal/coordinator/directory"
 	"github.com/cutwater/cutwater/internal/coordinator/leadership"
-	"github.com/cutwater/cutwater/internal/rpc"
-	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/internal/network/rpc"
+	"github.com/cutwater/cutwater/internal/protocol/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

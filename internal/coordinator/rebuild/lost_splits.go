@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cutwater/cutwater/internal/coordinator/registry"
-	"github.com/cutwater/cutwater/internal/shardmap"
+	"github.com/cutwater/cutwater/internal/network/shardmap"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/coordinator/metadata"
-	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

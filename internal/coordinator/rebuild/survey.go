@@ -11,10 +11,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/cutwater/cutwater/internal/base/queue"
 	"github.com/cutwater/cutwater/internal/coordinator/directory"
 	"github.com/cutwater/cutwater/internal/coordinator/metadata"
-	"github.com/cutwater/cutwater/internal/queue"
-	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/network/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/base/nonce"
 	"github.com/cutwater/cutwater/internal/coordinator/eventlog"
-	"github.com/cutwater/cutwater/internal/nonce"
-	"github.com/cutwater/cutwater/internal/timestamphistory"
-	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/internal/protocol/timestamphistory"
+	"github.com/cutwater/cutwater/internal/protocol/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

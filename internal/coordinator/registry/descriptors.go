@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/cutwater/cutwater/internal/shardmap"
+	"github.com/cutwater/cutwater/internal/network/shardmap"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

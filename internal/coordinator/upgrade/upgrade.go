@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cutwater/cutwater/internal/migration"
+	"github.com/cutwater/cutwater/internal/protocol/migration"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
-	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/base/queue"
 	"github.com/cutwater/cutwater/linkindex"
 )
 

@@ -14,8 +14,8 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
-	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/internal/pacing"
+	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/protocol/pacing"
 	"github.com/cutwater/cutwater/linkindex"
 )
 

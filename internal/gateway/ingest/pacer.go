@@ -3,7 +3,7 @@ package ingest
 import (
 	"time"
 
-	"github.com/cutwater/cutwater/internal/pacing"
+	"github.com/cutwater/cutwater/internal/protocol/pacing"
 )
 
 // delayPerPage is how long a batch may follow the last, for each further page that one had.

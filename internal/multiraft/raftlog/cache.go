@@ -4,7 +4,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/cutwater/cutwater/internal/memory"
+	"github.com/cutwater/cutwater/internal/process/memory"
 )
 
 // entryOverheadBytes approximates the memory of a cached entry beyond its Data.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cutwater/cutwater/internal/nonce"
+	"github.com/cutwater/cutwater/internal/base/nonce"
 )
 
 const (

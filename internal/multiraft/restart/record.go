@@ -27,9 +27,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cutwater/cutwater/internal/base/nonce"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/multiraft/recovery"
-	"github.com/cutwater/cutwater/internal/nonce"
 )
 
 // LogKind tells the logs of a data directory apart. It is the index of the log's slot.

@@ -3,7 +3,7 @@ package transport
 import (
 	"google.golang.org/grpc"
 
-	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/network/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
-	"github.com/cutwater/cutwater/internal/pacing"
+	"github.com/cutwater/cutwater/internal/protocol/pacing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

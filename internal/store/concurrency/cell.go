@@ -4,8 +4,8 @@ import (
 	"hash/maphash"
 	"iter"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
-	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
+	"github.com/cutwater/cutwater/internal/storage/mvcc"
 )
 
 // cellHash represents a cell in a leader's memory. The seed is secret and new in

@@ -3,7 +3,7 @@ package concurrency
 import (
 	"time"
 
-	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/internal/protocol/timing"
 )
 
 // The locks of a dead client hold back the stable timestamps of all their shards. So they expire

@@ -3,7 +3,7 @@ package concurrency
 import (
 	"time"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/storage/mvcc"
 )
 
 // Lock is a lock record in a manager's index. It enters the index when it is

@@ -5,7 +5,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
 )
 
 // lockIndex finds a shard's locks by transaction and by cell. Counter deltas have

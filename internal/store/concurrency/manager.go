@@ -21,9 +21,9 @@ import (
 	"maps"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/invariants"
-	"github.com/cutwater/cutwater/internal/mvcc"
-	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/internal/base/invariants"
+	"github.com/cutwater/cutwater/internal/protocol/timing"
+	"github.com/cutwater/cutwater/internal/storage/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

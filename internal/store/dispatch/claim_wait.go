@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/registration"
+	"github.com/cutwater/cutwater/internal/protocol/registration"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

@@ -3,11 +3,11 @@ package dispatch
 import (
 	"time"
 
-	"github.com/cutwater/cutwater/internal/monitor"
-	"github.com/cutwater/cutwater/internal/registration"
+	"github.com/cutwater/cutwater/internal/process/monitor"
+	"github.com/cutwater/cutwater/internal/protocol/registration"
+	"github.com/cutwater/cutwater/internal/protocol/timestamphistory"
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/internal/store/replica"
-	"github.com/cutwater/cutwater/internal/timestamphistory"
 )
 
 // observerProgress sums one observer's progress over the shards of a store.

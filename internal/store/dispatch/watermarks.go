@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/registration"
+	"github.com/cutwater/cutwater/internal/protocol/registration"
+	"github.com/cutwater/cutwater/internal/protocol/timestamphistory"
 	"github.com/cutwater/cutwater/internal/store/leader"
-	"github.com/cutwater/cutwater/internal/timestamphistory"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cutwater/cutwater/internal/monitor"
+	"github.com/cutwater/cutwater/internal/process/monitor"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

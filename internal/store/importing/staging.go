@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/lsm/table"
-	"github.com/cutwater/cutwater/internal/lsm/transfer"
-	"github.com/cutwater/cutwater/internal/queue"
-	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/base/queue"
+	"github.com/cutwater/cutwater/internal/network/rpc"
+	"github.com/cutwater/cutwater/internal/storage/lsm/table"
+	"github.com/cutwater/cutwater/internal/storage/lsm/transfer"
 	"github.com/cutwater/cutwater/internal/store/storage"
 	"github.com/cutwater/cutwater/proto/pb"
 )

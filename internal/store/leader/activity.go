@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
-	"github.com/cutwater/cutwater/internal/pacing"
+	"github.com/cutwater/cutwater/internal/protocol/pacing"
 )
 
 // A store's periodic work comes in passes. What an idle store pays for is each

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/admission"
+	"github.com/cutwater/cutwater/internal/store/admission"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

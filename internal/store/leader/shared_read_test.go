@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/internal/admission"
-	"github.com/cutwater/cutwater/internal/memory"
+	"github.com/cutwater/cutwater/internal/process/memory"
+	"github.com/cutwater/cutwater/internal/process/timeslice"
+	"github.com/cutwater/cutwater/internal/store/admission"
 	"github.com/cutwater/cutwater/internal/store/concurrency"
-	"github.com/cutwater/cutwater/internal/timeslice"
 )
 
 func TestSharedReadAddsReadersOnlyForSlowItems(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/base/queue"
 	"github.com/cutwater/cutwater/internal/multiraft"
-	"github.com/cutwater/cutwater/internal/queue"
 )
 
 // maxUpdateRequestAge bounds how long the updates of claims replace the periodic ones.

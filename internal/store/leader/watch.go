@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/internal/protocol/timing"
 )
 
 // leaderWatchers has the functions of Set.WatchNewLeaders. Its zero value is empty.

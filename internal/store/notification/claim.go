@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	sizedqueue "github.com/cutwater/cutwater/internal/queue"
-	"github.com/cutwater/cutwater/internal/registration"
-	"github.com/cutwater/cutwater/internal/rpc"
-	"github.com/cutwater/cutwater/internal/timing"
+	sizedqueue "github.com/cutwater/cutwater/internal/base/queue"
+	"github.com/cutwater/cutwater/internal/network/rpc"
+	"github.com/cutwater/cutwater/internal/protocol/registration"
+	"github.com/cutwater/cutwater/internal/protocol/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

@@ -19,8 +19,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
-	"github.com/cutwater/cutwater/internal/registration"
+	"github.com/cutwater/cutwater/internal/protocol/registration"
+	"github.com/cutwater/cutwater/internal/storage/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

@@ -3,7 +3,7 @@ package notification
 import (
 	"time"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/storage/mvcc"
 )
 
 // Rows that are written during each of their runs never leave a queue, so it may never be short

@@ -3,7 +3,7 @@ package notification
 import (
 	"slices"
 
-	"github.com/cutwater/cutwater/internal/registration"
+	"github.com/cutwater/cutwater/internal/protocol/registration"
 )
 
 // RecordWaitingObservers records that the full backlog of observer has refused a transaction

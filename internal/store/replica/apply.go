@@ -3,10 +3,10 @@ package replica
 import (
 	"fmt"
 
-	"github.com/cutwater/cutwater/internal/invariants"
+	"github.com/cutwater/cutwater/internal/base/invariants"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/storage/mvcc"
 	"github.com/cutwater/cutwater/internal/store/commit"
 	"github.com/cutwater/cutwater/internal/store/events"
 	"github.com/cutwater/cutwater/proto/pb"

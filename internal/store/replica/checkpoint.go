@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/storage/mvcc"
 	"github.com/cutwater/cutwater/internal/store/snapshot"
 	"github.com/cutwater/cutwater/internal/store/storage"
 	"github.com/cutwater/cutwater/proto/pb"

@@ -1,8 +1,8 @@
 package replica
 
 import (
-	"github.com/cutwater/cutwater/internal/invariants"
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/base/invariants"
+	"github.com/cutwater/cutwater/internal/storage/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"github.com/cutwater/cutwater/internal/registration"
+	"github.com/cutwater/cutwater/internal/protocol/registration"
 	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )

@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"github.com/cutwater/cutwater/internal/registration"
+	"github.com/cutwater/cutwater/internal/protocol/registration"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

@@ -6,9 +6,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/internal/lsm"
-	"github.com/cutwater/cutwater/internal/lsm/table"
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/storage/lsm"
+	"github.com/cutwater/cutwater/internal/storage/lsm/table"
+	"github.com/cutwater/cutwater/internal/storage/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/admission"
-	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/network/rpc"
+	"github.com/cutwater/cutwater/internal/store/admission"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

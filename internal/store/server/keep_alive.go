@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/internal/protocol/timing"
 )
 
 // keepAliveTimer expires once a client has waited for timing.StreamKeepAliveInterval without a

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/internal/lsm/transfer"
+	"github.com/cutwater/cutwater/internal/storage/lsm/transfer"
 )
 
 func TestSecondTransferReplacesOnlyAnIdleOne(t *testing.T) {

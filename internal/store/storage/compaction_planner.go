@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/cutwater/cutwater/internal/lsm/compaction"
+	"github.com/cutwater/cutwater/internal/storage/lsm/compaction"
 )
 
 // laggingGarbageShare is the share of garbage from which collections may use one more slot.

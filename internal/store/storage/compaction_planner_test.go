@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/internal/lsm/compaction"
-	"github.com/cutwater/cutwater/internal/lsm/kv"
+	"github.com/cutwater/cutwater/internal/storage/lsm/compaction"
+	"github.com/cutwater/cutwater/internal/storage/lsm/kv"
 )
 
 const (

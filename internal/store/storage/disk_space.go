@@ -1,6 +1,6 @@
 package storage
 
-import "github.com/cutwater/cutwater/internal/diskspace"
+import "github.com/cutwater/cutwater/internal/storage/diskspace"
 
 const (
 	defaultSplitBytes = 2 << 30

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/lsm"
-	"github.com/cutwater/cutwater/internal/lsm/compaction"
+	"github.com/cutwater/cutwater/internal/storage/lsm"
+	"github.com/cutwater/cutwater/internal/storage/lsm/compaction"
 )
 
 // The policy of garbage estimates. journal/decisions/background-work.md has the measurements.

@@ -3,9 +3,9 @@ package storage
 import (
 	"bytes"
 
-	"github.com/cutwater/cutwater/internal/lsm"
-	"github.com/cutwater/cutwater/internal/lsm/kv"
-	"github.com/cutwater/cutwater/internal/lsm/table"
+	"github.com/cutwater/cutwater/internal/storage/lsm"
+	"github.com/cutwater/cutwater/internal/storage/lsm/kv"
+	"github.com/cutwater/cutwater/internal/storage/lsm/table"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/diskspace"
-	"github.com/cutwater/cutwater/internal/lsm/kv"
-	"github.com/cutwater/cutwater/internal/lsm/table"
+	"github.com/cutwater/cutwater/internal/storage/diskspace"
+	"github.com/cutwater/cutwater/internal/storage/lsm/kv"
+	"github.com/cutwater/cutwater/internal/storage/lsm/table"
 )
 
 // A shared checkpoint is one that a log entry starts on all replicas. Its flush has the same

@@ -3,10 +3,10 @@ package storage
 import (
 	"slices"
 
-	"github.com/cutwater/cutwater/internal/diskspace"
-	"github.com/cutwater/cutwater/internal/lsm"
-	"github.com/cutwater/cutwater/internal/lsm/compaction"
-	"github.com/cutwater/cutwater/internal/lsm/table"
+	"github.com/cutwater/cutwater/internal/storage/diskspace"
+	"github.com/cutwater/cutwater/internal/storage/lsm"
+	"github.com/cutwater/cutwater/internal/storage/lsm/compaction"
+	"github.com/cutwater/cutwater/internal/storage/lsm/table"
 )
 
 // After a split, two shards share files. If one of them leaves a follower's store, the other's leader

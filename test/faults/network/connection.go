@@ -10,7 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/cutwater/cutwater/internal/tunnel"
+	"github.com/cutwater/cutwater/internal/network/tunnel"
 )
 
 // preambleMarker starts a preamble. HTTP/2 starts with another byte.

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/salvage"
+	"github.com/cutwater/cutwater/internal/recovery/salvage"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 

@@ -1,7 +1,0 @@
-package compaction
-
-import (
-	"github.com/cutwater/cutwater/internal/lsm/table"
-)
-
-func (c *Compaction) GetFirstInputs() table.Runs { return c.tasks[0].inputs }

@@ -1,0 +1,247 @@
+// Package routing takes requests to the leaders of the shards that hold their
+// rows. It caches the shard map, repairs it from the stores' errors, batches
+// requests per store, and allocates timestamps.
+package routing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+	"google.golang.org/grpc"
+
+	"github.com/cutwater/cutwater/internal/base/queue"
+	"github.com/cutwater/cutwater/internal/network/rpc"
+	"github.com/cutwater/cutwater/internal/network/shardmap"
+	"github.com/cutwater/cutwater/internal/network/tunnel"
+	"github.com/cutwater/cutwater/internal/protocol/pacing"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// ErrClosed reports a call on a closed Router.
+var ErrClosed = errors.New("client is closed")
+
+// Router is one process's connection to the cluster. It is safe for concurrent use.
+type Router struct {
+	// warmUpTime is when StartWarmUp last started one.
+	warmUpTime       atomic.Pointer[time.Time]
+	ctx              context.Context
+	cancel           context.CancelCauseFunc
+	links            *tunnel.Table
+	dialOptions      []grpc.DialOption
+	coordinators     *coordinators
+	timestampWaiters *queue.Queue[timestampWaiter]
+	// oracleDelay is the time.Duration of the oracle's last answer, or zero if that was within oracleTimeout.
+	oracleDelay atomic.Int64
+	// lastElection is the last outage of a shard that had an electionDelay.
+	lastElection atomic.Pointer[outage]
+	history      knownHistory
+	timeline     knownTimeline
+	relays       relaySelector
+	// registryRelays is separate from relays, so that slow coordinator fsyncs move no timestamp client.
+	registryRelays relaySelector
+	// timestampResults has open, empty channels for timestampWaiter.result. It is not
+	// global, because a channel belongs to the testing/synctest bubble that created it.
+	timestampResults sync.Pool
+	// timestampRetrySemaphore lets one batch at a time poll coordinators that have no leader.
+	timestampRetrySemaphore chan struct{}
+	// unansweredCount follows the requests to all stores, a message at a time.
+	unansweredCount atomic.Int64
+	holdingStreams  holdingStreams
+	lookups         singleflight.Group
+	directory       atomic.Pointer[Directory]
+	// lookupHistoryStart is the greatest start of a history in the response to a lookup.
+	lookupHistoryStart atomic.Uint64
+	// lastGapTime is that of the last lookup whose response had no shard for its row.
+	lastGapTime atomic.Pointer[time.Time]
+	// recoversFromRollback is set by EnableRollbackRecovery.
+	recoversFromRollback  bool
+	timelineConfirmations singleflight.Group
+
+	mutex  sync.RWMutex
+	shards shardmap.Map[*route]
+	stores map[storeClientKey]*storeClient
+}
+
+// Directory is an immutable version of the list of stores.
+type Directory struct {
+	Version uint64
+	Stores  map[uint64]*pb.StoreRecord
+	// timeline is that of the router when it cached the list.
+	timeline *Timeline
+}
+
+// New returns a router. It connects on first use.
+func New(coordinatorAddresses []string, dialOptions []grpc.DialOption) (*Router, error) {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	links := tunnel.NewTable(ctx, dialOptions)
+	coordinators, err := dialCoordinators(coordinatorAddresses, links.GetDialOptions())
+	if err != nil {
+		cancel(err)
+		return nil, err
+	}
+	r := &Router{ctx: ctx, cancel: cancel, links: links, dialOptions: links.GetDialOptions(), coordinators: coordinators, timestampWaiters: queue.New[timestampWaiter](), stores: map[storeClientKey]*storeClient{}}
+	r.timestampResults.New = func() any { return make(chan uint64, 1) }
+	r.timestampRetrySemaphore = make(chan struct{}, 1)
+	r.setDirectory(&Directory{})
+	r.timeline.current.Store(&Timeline{})
+	go r.reportLinkFaults()
+	go r.runTimestampBatcher()
+	return r, nil
+}
+
+// Close ends all calls with ErrClosed.
+func (r *Router) Close() {
+	r.cancel(ErrClosed)
+	r.coordinators.close()
+	r.registryRelays.close()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, store := range r.stores {
+		_ = store.connection.Close()
+	}
+}
+
+// GetDirectory returns the cached list of stores.
+func (r *Router) GetDirectory() *Directory { return r.directory.Load() }
+
+// GetSchedule returns the schedule of the cluster's rounds.
+func (r *Router) GetSchedule() pacing.Schedule {
+	return pacing.NewSchedule(pacing.GetFreshnessTarget(len(r.GetDirectory().Stores)))
+}
+
+// UpdateDirectory caches a list of stores, unless it is nil or older.
+func (r *Router) UpdateDirectory(update *pb.Directory) { r.cacheDirectory(update, false) }
+
+// cacheDirectory is UpdateDirectory. With hasKnownFences, update also replaces a greater version of an earlier timeline.
+func (r *Router) cacheDirectory(update *pb.Directory, hasKnownFences bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	cached := r.GetDirectory()
+	if update == nil || (update.Version <= cached.Version && (!hasKnownFences || !r.isOutdatedTimeline(cached.timeline))) {
+		return
+	}
+	directory := &Directory{Version: update.Version, Stores: map[uint64]*pb.StoreRecord{}, timeline: r.GetTimeline()}
+	for _, store := range update.Stores {
+		directory.Stores[store.NodeId] = store
+	}
+	r.setDirectory(directory)
+}
+
+// raiseTimestamp stores timestamp in maximum, if it is greater.
+func raiseTimestamp(maximum *atomic.Uint64, timestamp uint64) {
+	for known := maximum.Load(); known < timestamp; known = maximum.Load() {
+		maximum.CompareAndSwap(known, timestamp)
+	}
+}
+
+// CallStore sends a request once, to one store.
+func (r *Router) CallStore(ctx context.Context, nodeID uint64, request *pb.Request) (*pb.Response, error) {
+	return r.callMember(ctx, nil, nodeID, request)
+}
+
+// callMember is CallStore for the presumed leader of route, which may be nil.
+func (r *Router) callMember(ctx context.Context, route *route, nodeID uint64, request *pb.Request) (*pb.Response, error) {
+	done := make(chan *exchange, 1)
+	r.startExchange(request, &exchange{ctx: ctx, done: done, route: route, nodeID: nodeID})
+	select {
+	case e := <-done:
+		return e.response, e.err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// PollStore is CallStore, repeated after interval for as long as the store answers PENDING.
+func (r *Router) PollStore(ctx context.Context, nodeID uint64, request *pb.Request, interval time.Duration) (*pb.Response, error) {
+	for {
+		response, err := r.CallStore(ctx, nodeID, request)
+		if code, _ := GetFailureCode(err); code != pb.Failure_PENDING || rpc.Sleep(ctx, interval) != nil {
+			return response, err
+		}
+	}
+}
+
+func (r *Router) startExchange(request *pb.Request, e *exchange) {
+	if r.isDirectoryCurrent() || isRecoveryRequest(request) {
+		r.sendExchange(request, e)
+		return
+	}
+	go func() {
+		if err := r.refreshDirectory(e.ctx); err != nil {
+			e.finish(nil, err)
+		} else {
+			r.sendExchange(request, e)
+		}
+	}()
+}
+
+func (r *Router) sendExchange(request *pb.Request, e *exchange) {
+	if store, err := r.getStoreClient(e.nodeID, request); err != nil {
+		e.finish(nil, err)
+	} else {
+		store.send(request, e)
+	}
+}
+
+// storeClientKey gives the scans of exports and backups a connection of their own. On a
+// slow link, each of their responses would otherwise delay all others for seconds. The
+// renewals of locks and claims have another, since they would expire behind large prewrites.
+// The large responses to other reads have a third.
+type storeClientKey struct {
+	address                    string
+	isBulk, isRenewal, isFetch bool
+}
+
+func (r *Router) getStoreClient(nodeID uint64, request *pb.Request) (*storeClient, error) {
+	record := r.GetDirectory().Stores[nodeID]
+	address := record.GetAddress()
+	if address == "" {
+		return nil, fmt.Errorf("store %x has no known address", nodeID)
+	} else if record.IsFenced {
+		return nil, fmt.Errorf("shards were recovered without store %q", record.Name)
+	}
+	return r.openStoreClient(storeClientKey{
+		address:   address,
+		isBulk:    request.GetBulkScan() != nil || request.GetBackup() != nil,
+		isRenewal: request.GetRenewClaim() != nil || request.GetDecide().GetAction() == pb.DecideRequest_KEEP_ALIVE,
+	})
+}
+
+func (r *Router) openStoreClient(key storeClientKey) (*storeClient, error) {
+	r.mutex.RLock()
+	store := r.stores[key]
+	r.mutex.RUnlock()
+	if store != nil {
+		return store, nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.ctx.Err() != nil {
+		return nil, context.Cause(r.ctx)
+	}
+	if r.stores[key] == nil {
+		connection, err := rpc.Dial(key.address, r.dialOptions)
+		if err != nil {
+			return nil, err
+		}
+		r.stores[key] = &storeClient{router: r, connection: connection}
+	}
+	return r.stores[key], nil
+}
+
+func newBackoff() rpc.Backoff {
+	return rpc.Backoff{Initial: 2 * time.Millisecond, Max: 100 * time.Millisecond}
+}
+
+// wait sleeps before a retry, or returns why there is to be none.
+func (r *Router) wait(ctx context.Context, backoff *rpc.Backoff) error {
+	if r.ctx.Err() != nil {
+		return context.Cause(r.ctx)
+	}
+	return backoff.Wait(ctx)
+}

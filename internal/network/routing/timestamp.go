@@ -1,0 +1,251 @@
+package routing
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cutwater/cutwater/internal/network/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// A client starts another batch once its last has been in flight for
+	// clientOverlapDelay, so that a caller on a slow network waits for one round trip
+	// and not two.
+	clientLaneCount    = 3
+	clientOverlapDelay = 6 * time.Millisecond
+	// relayedRetryDelay is the longest backoff of a client that has relays. There are
+	// then many clients, whose retries would load the coordinators during an election.
+	relayedRetryDelay = 400 * time.Millisecond
+	// oracleTimeout finds a paused leader well within an election. After so many
+	// attempts, attemptWhileLive applies, in case the leader is only slow.
+	oracleTimeout            = 500 * time.Millisecond
+	shortTimeoutAttemptCount = 5
+)
+
+type timestampWaiter struct {
+	ctx    context.Context
+	count  int
+	result chan uint64
+}
+
+func countTimestamps(waiters []timestampWaiter) (count int) {
+	for _, waiter := range waiters {
+		count += waiter.count
+	}
+	return count
+}
+
+// AllocateTimestamp returns a timestamp above every one whose allocation
+// finished before this call began. Concurrent calls share one request, which is
+// sent after all of them have begun: nothing is prefetched.
+func (r *Router) AllocateTimestamp(ctx context.Context) (uint64, error) {
+	return r.AllocateTimestamps(ctx, 1)
+}
+
+// AllocateTimestamps is AllocateTimestamp for count consecutive timestamps, of which it
+// returns the first.
+func (r *Router) AllocateTimestamps(ctx context.Context, count int) (uint64, error) {
+	waiter := timestampWaiter{ctx: ctx, count: count, result: r.timestampResults.Get().(chan uint64)}
+	r.timestampWaiters.Push(waiter)
+	// The batcher closes the result of every waiter that was pushed before the router
+	// closed. Selecting on r.ctx would make all callers contend for one channel.
+	if r.ctx.Err() != nil {
+		return 0, context.Cause(r.ctx)
+	}
+	select {
+	case timestamp, isAllocated := <-waiter.result:
+		if !isAllocated {
+			if refusal := r.coordinators.lastRefusal.Load(); refusal != nil && r.ctx.Err() == nil {
+				return 0, *refusal
+			}
+			return 0, cmp.Or(context.Cause(r.ctx), ErrClosed)
+		}
+		r.timestampResults.Put(waiter.result)
+		return timestamp, nil
+	case <-ctx.Done():
+		return 0, fmt.Errorf("allocate a timestamp from the coordinators: %w", context.Cause(ctx))
+	}
+}
+
+// GetLastTimestamp returns the greatest timestamp that this router has allocated or recorded in
+// its timeline.
+func (r *Router) GetLastTimestamp() uint64 { return r.GetTimeline().LastTimestamp.Load() }
+
+// RecordTimestamp tells the router of a timestamp that another process has allocated.
+func (r *Router) RecordTimestamp(timestamp uint64) { r.GetTimeline().LastTimestamp.Raise(timestamp) }
+
+func (r *Router) runTimestampBatcher() {
+	batcher := requestBatcher[timestampWaiter]{waiters: r.timestampWaiters, laneCount: clientLaneCount, overlapDelay: clientOverlapDelay}
+	var lanes [clientLaneCount]clientLane
+	batcher.run(r.ctx, func(laneIndex int, waiters []timestampWaiter) { r.allocateBatch(&lanes[laneIndex], waiters) })
+	r.relays.close()
+	closeWaiters(r.timestampWaiters.Take())
+}
+
+func closeWaiters(waiters []timestampWaiter) {
+	for _, waiter := range waiters {
+		close(waiter.result)
+	}
+}
+
+// clientLane has the streams of one batch in flight.
+type clientLane struct{ oracleStream, relayStream timestampStream }
+
+// allocateBatch answers waiters, unless their contexts end first.
+func (r *Router) allocateBatch(lane *clientLane, waiters []timestampWaiter) {
+	request := r.relays.newRequest(countTimestamps(waiters))
+	response := r.requestFromRelay(&lane.relayStream, request)
+	if response == nil {
+		if response, waiters = r.retryAtOracle(&lane.oracleStream, request, waiters); response == nil {
+			closeWaiters(waiters)
+			return
+		}
+	}
+	next := response.First
+	for _, waiter := range waiters {
+		waiter.result <- next
+		next += uint64(waiter.count)
+	}
+}
+
+// retryAtOracle returns the waiters whose contexts have not ended, and their timestamps.
+// The response is nil if there are no such waiters, if the router is closed, or after
+// ErrIncompatibleCluster.
+func (r *Router) retryAtOracle(stream *timestampStream, template *pb.TimestampRequest, waiters []timestampWaiter) (*pb.TimestampResponse, []timestampWaiter) {
+	backoff := newBackoff()
+	if len(r.relays.getList().GetRelays()) > 0 {
+		backoff = rpc.Backoff{Initial: relayedRetryDelay / 4, Max: relayedRetryDelay}
+	}
+	for attemptIndex := 0; len(waiters) > 0; attemptIndex++ {
+		request := template.CloneVT()
+		request.Count, request.RelayNodeId = uint64(countTimestamps(waiters)), 0
+		if response, err := r.requestFromOracle(stream, request, attemptIndex >= shortTimeoutAttemptCount); err == nil || errors.Is(err, ErrIncompatibleCluster) {
+			return response, waiters
+		}
+		if attemptIndex == 0 {
+			r.timestampRetrySemaphore <- struct{}{}
+			defer func() { <-r.timestampRetrySemaphore }()
+		} else if backoff.Wait(r.ctx) != nil {
+			break
+		}
+		waiters = slices.DeleteFunc(waiters, func(waiter timestampWaiter) bool { return waiter.ctx.Err() != nil })
+	}
+	return nil, waiters
+}
+
+// requestFromRelay returns nil if there is no relay to use, or if it has failed.
+func (r *Router) requestFromRelay(stream *timestampStream, request *pb.TimestampRequest) *pb.TimestampResponse {
+	relay := r.relays.selectRelay(r.dialOptions)
+	if relay == nil {
+		return nil
+	}
+	prior := r.getPriorKnowledge()
+	request.RelayNodeId, request.TimelineId = relay.NodeId, prior.timeline.ID[:]
+	startTime := time.Now()
+	response, err := stream.exchange(r.ctx, relay.connection, request, r.relays.getTimeout())
+	r.relays.recordResult(relay, time.Since(startTime), err)
+	if err != nil || r.checkOracleResponse(prior, request, response) != nil {
+		return nil
+	}
+	r.relays.updateList(response.GetRelayList())
+	return response
+}
+
+// requestFromOracle tries each coordinator once. After a late answer it acts as with waitsWhileLive.
+func (r *Router) requestFromOracle(stream *timestampStream, request *pb.TimestampRequest, waitsWhileLive bool) (response *pb.TimestampResponse, err error) {
+	_, err = r.coordinators.tryEach(func(connection *grpc.ClientConn) (err error) {
+		startTime, prior := time.Now(), r.getPriorKnowledge()
+		request.TimelineId = prior.timeline.ID[:]
+		if waitsWhileLive || r.oracleDelay.Load() != 0 {
+			response, err = r.exchangeWhileLive(connection, request)
+		} else {
+			response, err = stream.exchange(r.ctx, connection, request, oracleTimeout+r.getOracleTimeoutExtension(connection))
+		}
+		if err != nil {
+			if code := status.Code(err); code == codes.Canceled || code == codes.DeadlineExceeded {
+				r.links.ReportTimeout(rpc.GetAddress(connection))
+				r.links.CheckConnection(connection)
+				r.markSilent(connection)
+			}
+			return err
+		}
+		r.recordOracleDelay(time.Since(startTime))
+		return r.checkOracleResponse(prior, request, response)
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.relays.updateList(response.GetRelayList())
+	return response, nil
+}
+
+// exchangeWhileLive waits for as long as the coordinator runs, which covers a delay between it and its quorum.
+func (r *Router) exchangeWhileLive(connection *grpc.ClientConn, request *pb.TimestampRequest) (response *pb.TimestampResponse, err error) {
+	err = r.attemptWhileLive(r.ctx, connection, func(ctx context.Context) (err error) {
+		var stream timestampStream
+		defer stream.close()
+		response, err = stream.exchange(ctx, connection, request, maxAttemptDuration)
+		return err
+	})
+	return response, err
+}
+
+func (r *Router) recordOracleDelay(delay time.Duration) {
+	if delay <= oracleTimeout {
+		delay = 0
+	}
+	r.oracleDelay.Store(int64(delay))
+}
+
+// timestampStream is open to a coordinator or a relay, until its first error or a
+// request for another connection.
+type timestampStream struct {
+	connection *grpc.ClientConn
+	stream     grpc.BidiStreamingClient[pb.TimestampRequest, pb.TimestampResponse]
+	cancel     context.CancelFunc
+}
+
+func (s *timestampStream) exchange(ctx context.Context, connection *grpc.ClientConn, request *pb.TimestampRequest, timeout time.Duration) (_ *pb.TimestampResponse, err error) {
+	if s.connection != connection {
+		s.close()
+		s.connection = connection
+	}
+	if s.stream == nil {
+		ctx, s.cancel = context.WithCancel(ctx)
+	}
+	timer := time.AfterFunc(timeout, s.cancel)
+	defer func() {
+		if !timer.Stop() || err != nil {
+			s.close()
+		}
+	}()
+	if s.stream == nil {
+		openStream := pb.NewCoordinatorClient(connection).AllocateTimestamps
+		if request.RelayNodeId != 0 {
+			openStream = pb.NewStoreClient(connection).AllocateTimestamps
+		}
+		if s.stream, err = openStream(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.stream.Send(request); err != nil {
+		return nil, err
+	}
+	return s.stream.Recv()
+}
+
+func (s *timestampStream) close() {
+	if s.cancel != nil {
+		s.cancel()
+	}
+	*s = timestampStream{}
+}
