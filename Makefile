@@ -40,6 +40,8 @@ OXLINT := bin/tools/oxlint@1.101.0
 MINIO_VERSION := 2025.01.20.14.49.07
 MINIO ?= bin/tools/minio@$(MINIO_VERSION)/bin/minio
 LINT_VENV := bin/tools/lint-venv
+# The commit of v0.5.0. Lines that are unchanged since then may have any length.
+LINE_LENGTH_BASE := 4b84d383
 # The packages whose goroutines share the most state.
 RACE_PACKAGES := ./test/replication/... ./test/protocol ./observer ./combine ./internal/store/admission ./internal/coordinator ./internal/multiraft/... ./internal/network/routing ./internal/store/...
 # The packages whose tests start processes, or run long workloads.
@@ -49,7 +51,7 @@ TIMED_PACKAGE_PATTERN := /(test/faults|internal/bench)$$
 
 export CGO_ENABLED := 0
 
-.PHONY: build dist profile check-deploy check-proxies check-upgrade check-s3 check-kafka check-install check-peers test test-quick test-race check-race check-invariants lint-scripts check-types fuzz check-links check-parquet check-python check-crawlers check-console check-model check-simulation format-fixtures lint format check-format vet generate generate-reference check-generated tools python-environments clean help
+.PHONY: build dist profile check-deploy check-proxies check-upgrade check-s3 check-kafka check-install check-peers test test-quick test-race check-race check-invariants lint-scripts check-types fuzz check-links check-parquet check-python check-crawlers check-console check-model check-simulation format-fixtures lint lint-line-length format check-format vet generate generate-reference check-generated tools python-environments clean help
 
 build: ## Build bin/cutwater.
 	$(GO) build -o bin/cutwater ./cmd/cutwater
@@ -151,7 +153,13 @@ format-fixtures: ## Write the missing fixtures of the current stored formats int
 lint: $(LINTER) ## Check the package layers, and run golangci-lint on all code, tests included.
 	$(GO) run ./tools/checklayers
 	$(LINTER) run $(PACKAGES)
+	$(MAKE) --no-print-directory lint-line-length
 	$(if $(EXAMPLE),cd $(EXAMPLE) && "$(CURDIR)/$(LINTER)" run)
+
+lint-line-length: $(LINTER) ## Fail if a Go line that changed after v0.5.0 has over 120 characters.
+	@if git cat-file -e $(LINE_LENGTH_BASE) 2>/dev/null; then \
+		$(LINTER) run --enable-only lll --new-from-rev $(LINE_LENGTH_BASE) $(PACKAGES); \
+	else echo "commit $(LINE_LENGTH_BASE) is not in this checkout: skipping the check of line lengths"; fi
 
 $(OXLINT)/node_modules:
 	npm install --silent --prefix $(OXLINT) $(notdir $(OXLINT))

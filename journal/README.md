@@ -8,7 +8,7 @@ The journal records why Cutwater is built as it is. Each entry describes its own
 | [measurements](measurements) | Set of benchmark or test results |
 | [bugs](bugs) | Bug: how it showed, its cause, the fix and its test |
 
-Entries name builds by commit. v0.1.0 is 5ddd1e8, v0.2.0 is 997f42e, and v0.3.0 is e3957db.
+Entries name builds by commit. v0.1.0 is 5ddd1e8, v0.2.0 is 997f42e, v0.3.0 is e3957db, v0.4.0 is 07d2e145, and v0.5.0 is 4b84d383.
 
 ## Transactions and timestamps
 

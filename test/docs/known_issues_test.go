@@ -10,8 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// knownIssuesHeading starts the last section of the README.
-const knownIssuesHeading = "\n## Known issues\n"
+const knownIssuesPath = "docs/known-issues.md"
 
 var (
 	knownBugMarkPattern = regexp.MustCompile(`(?m)^\s*(?:knownbug\.ExpectFailure\(t, |@unittest\.expectedFailure  # Known bug )"([^"]+)"`)
@@ -27,8 +26,8 @@ func listMatchedNames(pattern *regexp.Regexp, text string) (names []string) {
 }
 
 func TestKnownIssuesAreTheBugsMarkedInTests(t *testing.T) {
-	_, section, hasSection := strings.Cut(readManual(t)["README.md"], knownIssuesHeading)
-	require.True(t, hasSection)
+	page, hasPage := readManual(t)[knownIssuesPath]
+	require.True(t, hasPage)
 
 	var sources strings.Builder
 	for _, source := range readFiles(t, os.DirFS(moduleRoot), "_test.go") {
@@ -41,10 +40,12 @@ func TestKnownIssuesAreTheBugsMarkedInTests(t *testing.T) {
 			sources.WriteString(source)
 		}
 	}
-	listedNames := listMatchedNames(knownIssuePattern, section)
-	require.Subset(t, listedNames, listMatchedNames(knownBugMarkPattern, sources.String()), "README.md lacks a marked bug")
+	listedNames := listMatchedNames(knownIssuePattern, page)
+	markedNames := listMatchedNames(knownBugMarkPattern, sources.String())
+	require.Subset(t, listedNames, markedNames, "%s lacks a marked bug", knownIssuesPath)
 	// A test may pass its name to a function that sets the mark.
 	for _, name := range listedNames {
-		require.True(t, strings.Contains(sources.String(), `"`+name+`"`), "README.md lists %s, which no test marks", name)
+		isMarked := strings.Contains(sources.String(), `"`+name+`"`)
+		require.True(t, isMarked, "%s lists %s, which no test marks", knownIssuesPath, name)
 	}
 }

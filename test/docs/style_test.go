@@ -49,7 +49,7 @@ func readManual(t *testing.T) map[string]string {
 func TestManualIsWithinItsWordBudgets(t *testing.T) {
 	pages := readManual(t)
 	// The known issues have a line for each open bug, however many there are.
-	pages["README.md"], _, _ = strings.Cut(pages["README.md"], knownIssuesHeading)
+	delete(pages, knownIssuesPath)
 	for _, budget := range wordBudgets {
 		wordCount := 0
 		for name, text := range pages {

@@ -33,7 +33,8 @@ const (
 // gatedChange is a change to how a shard applies its log: from newVersion on, it ignores the removal
 // of the observer "gated". Replicas that disagreed on the version would keep different notifications.
 var gatedChange = []struct{ path, oldText, newText string }{
-	{"internal/protocol/migration/versions.go", fmt.Sprint("\tDirectoryVersion    = ", oldVersion), fmt.Sprint("\tDirectoryVersion = ", newVersion)},
+	{"internal/protocol/migration/versions.go",
+		fmt.Sprint("\tDirectoryVersion    = ", oldVersion), fmt.Sprint("\tDirectoryVersion = ", newVersion)},
 	{"internal/store/replica/apply.go", "case *pb.Command_RemoveObserver:", fmt.Sprintf(`case *pb.Command_RemoveObserver:
 		if a.state.ClusterVersion >= %d && effect.RemoveObserver.Observer == "gated" {
 			return nil

@@ -7,7 +7,7 @@
 //		require.Equal(t, expectedRows, exportedRows)
 //	})
 //
-// The known issues of README.md have a row for each name. The fix of a bug removes the row and
+// The table of docs/known-issues.md has a row for each name. The fix of a bug removes the row and
 // the call, and keeps the assertions.
 package knownbug
 
@@ -29,7 +29,8 @@ func ExpectFailure(t testing.TB, bugName string, check func(require.TestingT)) {
 	t.Helper()
 	switch failures := collectFailures(check); {
 	case len(failures) == 0:
-		t.Fatalf("known bug %s did not show; if it is fixed, remove the mark and its row in README.md", bugName)
+		t.Fatalf("known bug %s did not show; if it is fixed, remove the mark and its row in docs/known-issues.md",
+			bugName)
 	case os.Getenv(FailVariable) != "":
 		t.Fatalf("known bug %s: %s", bugName, strings.Join(failures, "\n"))
 	default:
