@@ -125,8 +125,8 @@ check-kafka: build $(CLIENTS_VENV)/installed ## Run the Kafka example against a 
 	mvn --quiet --file test/clients/kafka/pom.xml dependency:copy-dependencies -DoutputDirectory=$(CURDIR)/bin/tools/kafka
 	cd test/clients && ../../$(CLIENTS_VENV)/bin/python -B -m unittest test_kafka
 
-check-upgrade: ## Upgrade a loaded cluster to a build with a gated change, roll back, and finalize.
-	$(GO) test -count=1 -run TestRollingUpgrade $(TEST_FLAGS) ./test/endtoend -upgrade
+check-upgrade: ## Upgrade from the previous release, and roll a loaded cluster to a build with a gated change.
+	$(GO) test -count=1 -run 'TestRollingUpgrade|TestUpgrade' $(TEST_FLAGS) ./test/endtoend -upgrade
 
 check-install: ## Run HEAD from a release archive and from "go install", outside the checkout.
 	test/install/run.sh

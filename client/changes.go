@@ -6,7 +6,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/cutwater/cutwater/internal/protocol/migration"
 	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -73,7 +72,9 @@ func (s *Snapshot) ScanChangePages(ctx context.Context, rows Range, since Timest
 		case since > s.Timestamp():
 			err = fmt.Errorf("%w: since %s is above the snapshot %s", ErrFutureTimestamp, since, s.Timestamp())
 		default:
-			request := &pb.ReadRequest{SinceTimestamp: uint64(since), Timestamp: uint64(s.Timestamp()), Column: []byte(rows.Column), MaxClusterVersion: migration.MaxClusterVersion}
+			request := &pb.ReadRequest{
+				SinceTimestamp: uint64(since), Timestamp: uint64(s.Timestamp()), Column: []byte(rows.Column),
+			}
 			request.PartitionIndex, request.PartitionCount = uint32(rows.ChangePartition.Index), uint32(rows.ChangePartition.Count)
 			err = s.visitChangePages(ctx, start, end, request, func(changes rowcodec.Batch) bool { return yield(ChangePage{rows.Table, changes}, nil) })
 		}

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cutwater/cutwater/internal/network/routing"
-	"github.com/cutwater/cutwater/internal/protocol/migration"
 	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -77,8 +76,7 @@ func (c *Client) CommitCheckpoint(ctx context.Context, snapshot *Snapshot) error
 // addDecidedCheckpoints sets the checkpoint of all rows in request, or else those of the ranges of token.
 func (c *Client) addDecidedCheckpoints(ctx context.Context, token Token, request *pb.Timeline) (err error) {
 	allRows, allRowsContext := &pb.RangeCheckpoint{End: rowcodec.MaxRow, Timestamp: uint64(token.timestamp)}, ctx
-	// A coordinator of v0.4.0 would ignore the range checkpoints.
-	isLimited := token.ranges != nil && (len(*token.ranges) == 0 || c.GetClusterVersion() >= migration.ClusterVersion8)
+	isLimited := token.ranges != nil
 	if isLimited {
 		var cancel context.CancelFunc
 		allRowsContext, cancel = context.WithTimeout(ctx, checkpointLockTimeout)

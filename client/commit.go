@@ -9,7 +9,6 @@ import (
 
 	"github.com/cutwater/cutwater/internal/network/routing"
 	"github.com/cutwater/cutwater/internal/network/rpc"
-	"github.com/cutwater/cutwater/internal/protocol/migration"
 	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
 	"github.com/cutwater/cutwater/internal/protocol/timing"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -115,7 +114,7 @@ func (c *commit) prewrite(ctx context.Context) error {
 		request := &pb.PrewriteRequest{
 			StartTimestamp: c.startTimestamp, FirstStartTimestamp: c.firstStartTimestamp, PrimaryRow: c.primaryRow,
 			UsesDiskReserve: c.options.UsesDiskReserve, DrainedObservers: c.options.DrainedObservers, FreesSpace: c.freesSpace,
-			TransactionBytes: transactionBytes, MaxClusterVersion: migration.MaxClusterVersion,
+			TransactionBytes: transactionBytes,
 		}
 		request.Rows, request.CompressedRows = c.buildBatch(low, high)
 		return &pb.Request{IsPaced: c.options.IsPaced, Body: &pb.Request_Prewrite{Prewrite: request}}

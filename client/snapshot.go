@@ -12,7 +12,6 @@ import (
 
 	"github.com/cutwater/cutwater/internal/network/routing"
 	"github.com/cutwater/cutwater/internal/network/rpc"
-	"github.com/cutwater/cutwater/internal/protocol/migration"
 	"github.com/cutwater/cutwater/internal/protocol/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -215,7 +214,7 @@ func newFixedClock(timestamp uint64) *readClock {
 func (c *readClock) newRequest(isCounter bool) *pb.ReadRequest {
 	return &pb.ReadRequest{
 		Timestamp: c.timestamp.Load(), MinTimestamp: c.minimum, PreferredTimestamp: c.preferred, ViewFloor: c.floor.Load(),
-		IsCounter: isCounter, MaxClusterVersion: migration.MaxClusterVersion,
+		IsCounter: isCounter,
 	}
 }
 

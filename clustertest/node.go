@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/clustertest/memnet"
-	"github.com/cutwater/cutwater/internal/cli/workerversion"
 	"github.com/cutwater/cutwater/internal/network/tunnel"
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/process/monitor"
@@ -76,7 +75,6 @@ func (n *Node) Start() {
 	config := node.Config{
 		Name: n.Name, DataDirectory: "/data", Listener: n.newListener(), LogRetentionBytes: options.LogRetentionBytes,
 		FS: errorfs.Wrap(n.Disk, errorfs.InjectorFunc(n.refuseWriteIfKilled)), RuntimeFS: n.Memory, Logger: n.cluster.newLogger(n.Name),
-		WorkerRequirements: workerversion.GetRequirements(), ReadRestrictions: workerversion.GetReadRestrictions(),
 	}
 	if n.WrapDisk != nil {
 		config.FS = n.WrapDisk(config.FS)

@@ -199,15 +199,14 @@ type changeScan struct {
 	since    client.Timestamp
 	// earlier is the snapshot at since.
 	earlier *client.Snapshot
-	// referrerPartitionTable is the table by whose hash a partition selects its ReferrerCountChanges.
-	referrerPartitionTable string
 }
 
 func (s *changeScan) openEarlierSnapshot(ctx context.Context) (err error) {
 	if s.earlier, err = s.index.cluster.NewSnapshotAt(ctx, s.since); err != nil {
 		return err
 	}
-	return cmp.Or(s.checkRankingPhase(ctx, s.earlier), s.checkRankingPhase(ctx, s.snapshot), s.readReferrerPartitionRule(ctx))
+	return cmp.Or(s.checkRankingPhase(ctx, s.earlier), s.checkRankingPhase(ctx, s.snapshot),
+		s.checkReferrerPartitions(ctx))
 }
 
 // readEarlierCells returns the cell at s.since of each selected change of page.

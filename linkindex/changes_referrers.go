@@ -1,7 +1,6 @@
 package linkindex
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -12,20 +11,20 @@ import (
 )
 
 // The referring domains of a domain are a field of its row, and so are in the partition of its counters.
-// v0.4.0 selects them by the hash of their own table. The consumers of all partitions must change from that
-// rule at one timestamp, or an event would be in none: the commit of schema.ReferrerPartitionKey. A
-// partition refuses an interval that contains this commit: its consumer would keep the old values of the
-// domains that it has lost, or write them over those of their new consumer.
+// v0.4.0 selected them by the hash of their own table. So a partition refuses a checkpoint from before
+// schema.ReferrerPartitionKey: its consumer would keep the old values of the domains that it has lost,
+// or write them over those of their new consumer.
 
 // ErrPartitionChanged is the client.ErrSnapshotTooOld of a partitioned query of ReferrerCountChanges whose
-// interval contains the end of an upgrade from v0.4.0.
-var ErrPartitionChanged = fmt.Errorf("%w: upgrade finalize has moved the referring_domains events to other partitions", client.ErrSnapshotTooOld)
+// checkpoint precedes the upgrade from v0.4.0.
+var ErrPartitionChanged = fmt.Errorf("%w: the upgrade has moved the referring_domains events to other partitions",
+	client.ErrSnapshotTooOld)
 
-// enableReferrerPartitions writes schema.ReferrerPartitionKey, if the cluster version allows it.
+// enableReferrerPartitions writes schema.ReferrerPartitionKey, unless it exists.
 func (x *Index) enableReferrerPartitions(ctx context.Context) error {
 	_, err := x.cluster.UpdateWithOptions(ctx, client.WriteOptions{UsesDiskReserve: true}, func(transaction client.ReadWriter) error {
 		cell, err := transaction.Get(ctx, schema.ReferrerPartitionKey)
-		if err == nil && !cell.Exists && x.writesVersion8() {
+		if err == nil && !cell.Exists {
 			schema.ReplacementWriter{ReadWriter: transaction}.Set(cell.Key, nil)
 		}
 		return err
@@ -41,26 +40,18 @@ func (s *changeScan) splitReferrerCounts(ctx context.Context) iter.Seq2[ChangePa
 	rows := s.getRange(ranking.ReferrerCountTable)
 	rows.ChangePartition = client.Partition{}
 	return referrerCountView.splitRows(ctx, s, rows, func(row []byte) bool {
-		return s.query.Partition.HasChangesOfRow(s.referrerPartitionTable, string(row))
+		return s.query.Partition.HasChangesOfRow(schema.DomainTable, string(row))
 	})
 }
 
-// readReferrerPartitionRule sets s.referrerPartitionTable, if the query needs it.
-func (s *changeScan) readReferrerPartitionRule(ctx context.Context) error {
+// checkReferrerPartitions fails with ErrPartitionChanged if the query's checkpoint is of the former partitions.
+func (s *changeScan) checkReferrerPartitions(ctx context.Context) error {
 	if !s.query.hasView(ReferrerCountChanges) || s.query.Partition.IsWhole() {
 		return nil
 	}
-	wasVersion8, earlierErr := s.index.IsVersion8Snapshot(ctx, s.earlier)
-	isVersion8, err := s.index.IsVersion8Snapshot(ctx, s.snapshot)
-	switch err := cmp.Or(earlierErr, err); {
-	case err != nil:
-		return err
-	case isVersion8 != wasVersion8:
+	isCurrent, err := s.index.isVersion8Snapshot(ctx, s.earlier)
+	if err == nil && !isCurrent {
 		return ErrPartitionChanged
-	case isVersion8:
-		s.referrerPartitionTable = schema.DomainTable
-	default:
-		s.referrerPartitionTable = ranking.ReferrerCountTable
 	}
-	return nil
+	return err
 }

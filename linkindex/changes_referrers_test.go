@@ -41,7 +41,7 @@ func (f *fixture) listEventPartitions(earlier, later *client.Snapshot, views Cha
 	return partitionsByDomain
 }
 
-func TestEventsOfOneDomainShareAPartitionFromOneTimestampOn(t *testing.T) {
+func TestEventsOfOneDomainShareAPartition(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fixture) {
 		f.enableRankingViews()
 		f.startBothStages()
@@ -49,19 +49,10 @@ func TestEventsOfOneDomainShareAPartitionFromOneTimestampOn(t *testing.T) {
 			f.writeDomainLinks(url, 1, referredDomainCount)
 			return f.waitForAllViews()
 		}
-		// An index of v0.4.0 lacks this cell.
-		f.writeCells(func(transaction client.ReadWriter) { transaction.Delete(schema.ReferrerPartitionKey) })
-		first, second := f.waitForAllViews(), addReferrer("https://a.com/")
-		f.enableRankingViews()
-		third, fourth := f.waitForAllViews(), addReferrer("https://b.com/")
+		earlier, later := f.waitForAllViews(), addReferrer("https://b.com/")
 
-		domainPartitions := f.listEventPartitions(third, fourth, DomainChanges)
-		require.Equal(t, domainPartitions, f.listEventPartitions(third, fourth, ReferrerCountChanges))
-		oldPartitions := f.listEventPartitions(first, second, ReferrerCountChanges)
-		require.NotEqual(t, domainPartitions, oldPartitions)
-		for name, partitions := range oldPartitions {
-			require.Len(t, partitions, 1, name)
-		}
+		domainPartitions := f.listEventPartitions(earlier, later, DomainChanges)
+		require.Equal(t, domainPartitions, f.listEventPartitions(earlier, later, ReferrerCountChanges))
 	})
 }
 
@@ -97,8 +88,6 @@ func (f *fixture) exportDomainsDuringRankingLag() (rows []string) {
 	stopWorker()
 	f.startWorker()
 	snapshot := f.waitUntilIndexed(f.writeDomainLinks(pageURL, 2, 0))
-	// A later commit of schema.ReferrerPartitionKey must not change the rows of snapshot.
-	f.enableRankingViews()
 	for _, ranked := range requireRows(f.t, RankedDomainScan.ScanRange(f.t.Context(), f.index, snapshot, Filter{}, client.Range{Table: schema.DomainTable})) {
 		rows = append(rows, fmt.Sprint(ranked.Domain, " ", ranked.Pages, ranked.Inlinks, *ranked.ReferringDomains))
 	}
@@ -109,13 +98,5 @@ func TestExportHasDomainsWhoseOnlyFieldIsTheirReferrers(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fixture) {
 		f.enableRankingViews()
 		require.Equal(t, []string{"example.com 1 0 0", "site00.org 0 0 1", "site01.org 1 0 1", "site02.org 0 0 1"}, f.exportDomainsDuringRankingLag())
-	})
-}
-
-func TestExportOfVersion7SnapshotOmitsDomainsWithoutCounters(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, f *fixture) {
-		f.enableRankingViews()
-		f.writeCells(func(transaction client.ReadWriter) { transaction.Delete(schema.ReferrerPartitionKey) })
-		require.Equal(t, []string{"example.com 1 0 0", "site01.org 1 0 1"}, f.exportDomainsDuringRankingLag())
 	})
 }

@@ -52,7 +52,7 @@ type Index struct {
 	indexer  *indexer.Indexer
 	ranking  *ranking.Views
 	verifier *verify.Verifier
-	// version8Start caches what IsVersion8Snapshot has read.
+	// version8Start caches what isVersion8Snapshot has read.
 	version8Start atomic.Pointer[version8Start]
 }
 

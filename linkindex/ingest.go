@@ -24,8 +24,6 @@ type Version struct {
 	expandedBytes int
 	// notModified is the encoding of the change's LastSeenAt and NotModifiedRevokedBefore, or nil.
 	notModified []byte
-	// needsVersion8 reports that the change has an ErasedDigest or a NotModifiedRevokedBefore.
-	needsVersion8 bool
 }
 
 // NewVersion encodes change, whose URLs must be normalized. It fails with
@@ -43,7 +41,6 @@ func NewVersion(change *crawl.Change) (Version, error) {
 	// change.URL may share memory with a large input record.
 	url := strings.Clone(change.URL)
 	version := Version{url: url, row: schema.EncodeURLKey(url), value: value, kind: change.Kind, expandedBytes: linkBytes}
-	version.needsVersion8 = change.ErasedDigest != "" || !change.NotModifiedRevokedBefore.IsZero()
 	if version.notModified, err = encodeAttachedRecord(change); err != nil {
 		return Version{}, fmt.Errorf("%w: page %.120q: %w", ErrInvalidChange, change.URL, err)
 	}
@@ -80,10 +77,6 @@ type WriteResult struct {
 // nothing, so the call is safe to repeat after any error. A call with only deletions
 // of stored pages may use the disk reserve.
 func (x *Index) WritePages(ctx context.Context, versions []Version) (WriteResult, error) {
-	versions, err := x.convertVersions(ctx, versions)
-	if err != nil {
-		return WriteResult{}, err
-	}
 	result, err := x.writeVersions(ctx, client.WriteOptions{}, listCellVersions(versions))
 	result.IsWritten = result.IsWritten[:min(len(result.IsWritten), len(versions))]
 	return result, err
@@ -127,7 +120,7 @@ func (x *Index) writeVersions(ctx context.Context, options client.WriteOptions, 
 
 // commitVersions fails with errPageNotStored if replacesOnly is set and a version's cell does not exist.
 func (x *Index) commitVersions(ctx context.Context, options client.WriteOptions, versions []Version, replacesOnly bool) (WriteResult, error) {
-	keys, winners, err := selectWinners(versions, x.writesVersion8())
+	keys, winners, err := selectWinners(versions)
 	if err != nil {
 		return WriteResult{}, err
 	}
@@ -153,7 +146,7 @@ func (x *Index) commitVersions(ctx context.Context, options client.WriteOptions,
 			}
 			version, order := versions[versionIndex], 1
 			if cell.Exists {
-				if order, err = schema.CompareEncodedPages(version.url, version.value, cell.Value, x.writesVersion8()); err != nil {
+				if order, err = schema.CompareEncodedPages(version.url, version.value, cell.Value); err != nil {
 					return fmt.Errorf("source version of page %s: %w", version.url, err)
 				}
 				if order > 0 && schema.OmitsOnlyHiddenLinks(version.url, version.value, cell.Value) {
@@ -237,7 +230,7 @@ func readComparableCells(ctx context.Context, reader client.Reader, keys []clien
 
 // selectWinners returns each distinct cell of versions and the index in
 // versions of that cell's winning version.
-func selectWinners(versions []Version, isVersion8 bool) (keys []client.Key, winners []int, err error) {
+func selectWinners(versions []Version) (keys []client.Key, winners []int, err error) {
 	keys, winners = make([]client.Key, 0, len(versions)), make([]int, 0, len(versions))
 	indexByCell := make(map[[2]string]int, len(versions))
 	for versionIndex, version := range versions {
@@ -252,7 +245,7 @@ func selectWinners(versions []Version, isVersion8 bool) (keys []client.Key, winn
 			winners = append(winners, versionIndex)
 			continue
 		}
-		order, err := schema.CompareEncodedPages(version.url, version.value, versions[winners[keyIndex]].value, isVersion8)
+		order, err := schema.CompareEncodedPages(version.url, version.value, versions[winners[keyIndex]].value)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -57,11 +57,7 @@ const maxParallelImports = 1024
 
 // ImportPages stores versions in the stage "input". Their winners are chosen across all partitions.
 func (l InitialLoad) ImportPages(ctx context.Context, versions []Version) error {
-	versions, err := convertVersionsUnless(ctx, versions, l.load.IsVersion8)
-	if err != nil {
-		return err
-	}
-	rounds, err := listImportRounds(listCellVersions(versions), l.index.writesVersion8())
+	rounds, err := listImportRounds(listCellVersions(versions))
 	if err != nil {
 		return err
 	}
@@ -90,8 +86,8 @@ func (l InitialLoad) ImportPages(ctx context.Context, versions []Version) error 
 
 // listImportRounds returns groups with at most one version of each cell. The first has the winners. The
 // others have the live pages and redirects that lose, since a digest in another batch may identify one.
-func listImportRounds(versions []Version, isVersion8 bool) ([][]Version, error) {
-	_, winners, err := selectWinners(versions, isVersion8)
+func listImportRounds(versions []Version) ([][]Version, error) {
+	_, winners, err := selectWinners(versions)
 	if err != nil {
 		return nil, err
 	}

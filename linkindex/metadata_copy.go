@@ -59,7 +59,7 @@ func (x *Index) StoreMetadataCopy(ctx context.Context) error {
 	})
 }
 
-// cacheVersion8Start lets IsVersion8Snapshot succeed while the shard of MetadataTable is unavailable.
+// cacheVersion8Start lets isVersion8Snapshot succeed while the shard of MetadataTable is unavailable.
 func (x *Index) cacheVersion8Start(stored metadataCopy, historyStart client.Timestamp, timeline client.Timeline) {
 	if stored.Version8Start != 0 {
 		x.version8Start.Store(&version8Start{stored.Version8Start, historyStart, timeline})

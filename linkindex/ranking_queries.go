@@ -146,20 +146,16 @@ func scanRankedDomainRange(ctx context.Context, snapshot *client.Snapshot, rows 
 			referrerRows := rows
 			referrerRows.Table = ranking.ReferrerCountTable
 			counts := scanRankingCells(ctx, snapshot, referrerRows, ranking.DecodeReferrerCount, func(count ReferrerCount) bool { return count.ReferringDomains != 0 })
-			// ReadState has read the same table, so the cache of IsVersion8Snapshot would add no availability.
-			if marker, err := snapshot.Get(ctx, schema.ReferrerPartitionKey); err != nil {
-				yield(RankedDomain{}, err)
-			} else {
-				joinReferrerCounts(scanDomainRange(ctx, snapshot, rows), counts, marker.Exists)(yield)
-			}
+			joinReferrerCounts(scanDomainRange(ctx, snapshot, rows), counts)(yield)
 		}
 	}
 }
 
 // joinReferrerCounts yields each domain that either scan has. Until the second stage has applied the
-// removal of its last link, a domain can have referring domains and no summary. Unless isVersion8 is
-// set, such a domain is omitted, as by v0.4.0, so that all gateways export the same rows of a snapshot.
-func joinReferrerCounts(summaries iter.Seq2[DomainSummary, error], counts iter.Seq2[ReferrerCount, error], isVersion8 bool) iter.Seq2[RankedDomain, error] {
+// removal of its last link, a domain can have referring domains and no summary.
+func joinReferrerCounts(
+	summaries iter.Seq2[DomainSummary, error], counts iter.Seq2[ReferrerCount, error],
+) iter.Seq2[RankedDomain, error] {
 	return func(yield func(RankedDomain, error) bool) {
 		getNextSummary, stopSummaries := iter.Pull2(summaries)
 		defer stopSummaries()
@@ -182,7 +178,7 @@ func joinReferrerCounts(summaries iter.Seq2[DomainSummary, error], counts iter.S
 				joined.DomainSummary = summary
 				summary, summaryErr, hasSummary = getNextSummary()
 			}
-			if (usesSummary || isVersion8) && !yield(joined, nil) {
+			if !yield(joined, nil) {
 				return
 			}
 		}

@@ -42,8 +42,7 @@ const (
 )
 
 // ConfigureRankingViews decides whether the index has the ranking views. Only the first call after
-// the creation of the index, or after the end of UpgradeSchema, has an effect. Every gateway calls it,
-// and again at each new cluster version, which may enable a rule of their change feed.
+// the creation of the index, or after the end of UpgradeSchema, has an effect. Every gateway calls it.
 func (x *Index) ConfigureRankingViews(ctx context.Context, isEnabled bool) error {
 	if err := x.enableReferrerPartitions(ctx); err != nil {
 		return err

@@ -57,7 +57,7 @@ func scanRecordCells(ctx context.Context, reader client.Reader, rows client.Rang
 
 // addRecordCandidate needs no values if s.earlier is set.
 func (s *revertStep) addRecordCandidate(row string, earlierValue, startValue []byte) {
-	if s.index.writesVersion8() && (s.earlier != nil || !bytes.Equal(earlierValue, startValue)) {
+	if s.earlier != nil || !bytes.Equal(earlierValue, startValue) {
 		s.byteCount += len(row) + recordCandidateBytes
 		s.candidates = append(s.candidates, revertCandidate{row: row, isNotModifiedRecord: true, earlierValue: earlierValue, startValue: bytes.Clone(startValue)})
 	}

@@ -53,9 +53,9 @@ func (s *revertStep) getStartTime() time.Time {
 	return slices.MinFunc([]time.Time{cmp.Or(s.CommittedThrough, s.Start.Timestamp()).Time(), time.Now()}, time.Time.Compare)
 }
 
-// buildReplacement returns nil if the page needs no change. Its rank depends on startsAtVersion8 and
-// not on isVersion8, so that a step which is repeated after an upgrade does not win over a later revert.
-func (c *revertCandidate) buildReplacement(startTime time.Time, startsAtVersion8, isVersion8 bool) (_ *replacement, err error) {
+// buildReplacement returns nil if the page needs no change. Its rank depends on startsAtVersion8,
+// so that a step which is repeated after an upgrade does not win over a later revert.
+func (c *revertCandidate) buildReplacement(startTime time.Time, startsAtVersion8 bool) (_ *replacement, err error) {
 	var earlier, revoked *crawl.Change
 	if len(c.startValue) > 0 {
 		if revoked, err = schema.DecodeOriginalPage(c.URL, c.startValue); err != nil {
@@ -78,9 +78,6 @@ func (c *revertCandidate) buildReplacement(startTime time.Time, startsAtVersion8
 		if earlier, err = schema.BuildBlockTombstone(c.URL, c.earlierValue); err != nil {
 			return nil, fmt.Errorf("%w: earlier version of page %s: %w", ErrInvalidRevert, c.URL, err)
 		}
-	}
-	if !isVersion8 {
-		earlier.ErasedDigest = ""
 	}
 	if revoked != nil {
 		// The new revocation also covers the fetches that lost to those of both versions.
@@ -243,12 +240,12 @@ func (s *revertStep) buildReplacements(ctx context.Context, batch []revertCandid
 	if err := s.readStartDigests(ctx, batch); err != nil {
 		return nil, err
 	}
-	startsAtVersion8, err := s.index.IsVersion8Snapshot(ctx, s.Start)
+	startsAtVersion8, err := s.index.isVersion8Snapshot(ctx, s.Start)
 	if err != nil {
 		return nil, err
 	}
 	for index := range batch {
-		if built, err := batch[index].buildReplacement(s.getStartTime(), startsAtVersion8, s.index.writesVersion8()); err != nil {
+		if built, err := batch[index].buildReplacement(s.getStartTime(), startsAtVersion8); err != nil {
 			return nil, err
 		} else if built != nil {
 			replacements = append(replacements, built)

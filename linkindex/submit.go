@@ -37,9 +37,7 @@ func (x *Index) SubmitPages(ctx context.Context, versions []Version, report func
 
 // SubmitPagesWithOptions is SubmitPages with options for each write.
 func (x *Index) SubmitPagesWithOptions(ctx context.Context, options client.WriteOptions, versions []Version, report func([]PageResult)) {
-	if versions, err := x.convertVersions(ctx, versions); err != nil {
-		report(listFailedResults(len(versions), err))
-	} else if slices.ContainsFunc(versions, Version.hasNotModifiedRecord) {
+	if slices.ContainsFunc(versions, Version.hasNotModifiedRecord) {
 		x.submitWithNotModifiedRecords(ctx, options, versions, report)
 	} else {
 		x.submitColumn(ctx, options, versions, report)
@@ -60,7 +58,7 @@ func (x *Index) submitColumn(ctx context.Context, options client.WriteOptions, v
 		return
 	}
 	column := schema.GetVersionedColumn(versions[0].getColumn())
-	_, winners, err := selectWinners(versions, x.writesVersion8())
+	_, winners, err := selectWinners(versions)
 	if err != nil {
 		report(listFailedResults(len(versions), err))
 		return

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/cutwater/cutwater/internal/network/routing"
-	"github.com/cutwater/cutwater/internal/protocol/migration"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -15,10 +14,10 @@ const maxMetadataCopyBytes = 1024
 
 // StoreMetadataCopy gives the coordinators the result of read, which must depend only on committed cells
 // that stay the same until a restore or a recovery. Those remove the copy. A cluster has one, which
-// belongs to package linkindex. The call has no effect before cluster version 8.
+// belongs to package linkindex.
 func (c *Client) StoreMetadataCopy(ctx context.Context, read func() ([]byte, error)) error {
 	timeline, err := c.router.ConfirmTimeline(ctx)
-	if err != nil || c.router.GetClusterVersion() < migration.ClusterVersion8 {
+	if err != nil {
 		return err
 	}
 	content, err := read()

@@ -74,8 +74,7 @@ func (c *Client) BeginRestore(ctx context.Context, options RestoreOptions) error
 		return err
 	}
 	step = &pb.RestoreState{Phase: pb.RestoreState_IMPORTING, BackupId: step.BackupId, MetadataPrefix: step.MetadataPrefix, Timestamp: timestamp}
-	// A leader of v0.4.0 would store the key without using it, and would read with it once upgraded.
-	if options.Snapshot == 0 && c.router.GetClusterVersion() >= migration.ClusterVersion8 {
+	if options.Snapshot == 0 {
 		step.CandidateKey = nonce.New()
 	}
 	return c.sendRestoreStep(ctx, step)

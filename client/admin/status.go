@@ -38,8 +38,6 @@ type Status struct {
 	Shards       []ShardStatus       `json:"shards"`
 	Workers      []WorkerStatus      `json:"workers"`
 	LinkFaults   []LinkFault         `json:"link_faults"`
-	// OutdatedWorkers are idle until they are upgraded. Workers omits them.
-	OutdatedWorkers []WorkerStatus `json:"outdated_workers,omitempty"`
 	// CoordinatorTolerance is what the coordinators tolerate while all their voters run.
 	CoordinatorTolerance FaultTolerance `json:"coordinator_tolerance"`
 	// IsLeaderNew reports that the coordinators' leader may not have received a heartbeat from every
@@ -253,8 +251,8 @@ func (s *Status) resolveStoreName(name string) string {
 func newStatus(cluster *pb.ClusterStatus) *Status {
 	status := &Status{
 		IsLeaderNew: cluster.IsLeaderNew, SafePoint: client.Timestamp(cluster.SafePoint), Events: map[string]uint64{}, Workers: convertWorkers(cluster.Workers),
-		OutdatedWorkers: convertWorkers(cluster.OutdatedWorkers),
-		Stores:          make([]StoreStatus, len(cluster.Stores)), Shards: make([]ShardStatus, 0, len(cluster.Shards)), LinkFaults: convertLinkFaults(cluster), Pins: convertPins(cluster.Pins),
+		Stores: make([]StoreStatus, len(cluster.Stores)), Shards: make([]ShardStatus, 0, len(cluster.Shards)),
+		LinkFaults: convertLinkFaults(cluster), Pins: convertPins(cluster.Pins),
 		TimestampDelay:       time.Duration(cluster.TimestampDelayMs) * time.Millisecond,
 		Feeds:                convertFeeds(cluster.Feeds),
 		MaintenanceWindows:   convertMaintenanceWindows(cluster),

@@ -114,7 +114,7 @@ func newUpgradeStatus(cluster *pb.ClusterStatus) *UpgradeStatus {
 	for _, store := range cluster.Stores {
 		addNode("store", store.Store.Name, store.IsRunning(), store.Usage.GetBuild())
 	}
-	for _, worker := range slices.Concat(cluster.Workers, cluster.OutdatedWorkers) {
+	for _, worker := range cluster.Workers {
 		addNode("worker", worker.Name, true, worker.Usage.GetBuild())
 	}
 	for _, gateway := range cluster.Gateways {

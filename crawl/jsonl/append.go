@@ -12,26 +12,16 @@ import (
 // as objects. ParseLine returns the same change for that line, with FetchedAt in
 // UTC. change must be in canonical form.
 func AppendLine(buffer []byte, change *crawl.Change) []byte {
-	return appendChange(buffer, change, false, false)
+	return appendChange(buffer, change, false)
 }
 
 // AppendExportedLine is AppendLine, except that every deletion states its reason, also the default one,
 // and that further fields repeat the digits of times and revisions that data tools drop.
 func AppendExportedLine(buffer []byte, change *crawl.Change) []byte {
-	return appendChange(buffer, change, true, true)
+	return appendChange(buffer, change, true)
 }
 
-// AppendVersion7Line is AppendExportedLine without the fields that a reader derives from cluster version 8 on:
-// the repeated digits, and the ErasedDigest of a live page.
-func AppendVersion7Line(buffer []byte, change *crawl.Change) []byte {
-	if change.Kind == crawl.KindLive && change.ErasedDigest != "" {
-		change = new(*change)
-		change.ErasedDigest = ""
-	}
-	return appendChange(buffer, change, true, false)
-}
-
-func appendChange(buffer []byte, change *crawl.Change, statesDefaultReason, repeatsDigits bool) []byte {
+func appendChange(buffer []byte, change *crawl.Change, isExported bool) []byte {
 	writer := &jx.Writer{Buf: buffer}
 	writeStringAfter(writer, `{"url":`, change.URL)
 	writer.RawStr(`,"fetched_at":"`)
@@ -54,7 +44,7 @@ func appendChange(buffer []byte, change *crawl.Change, statesDefaultReason, repe
 		writer.RawStr(`,"not_modified":true`)
 	case crawl.KindDeleted:
 		writer.RawStr(`,"deleted":true`)
-		if statesDefaultReason || change.DeletionReason != crawl.DeletionGone {
+		if isExported || change.DeletionReason != crawl.DeletionGone {
 			writeStringAfter(writer, `,"deletion_reason":`, change.GetDeletionReasonName())
 		}
 	case crawl.KindRedirect:
@@ -83,7 +73,7 @@ func appendChange(buffer []byte, change *crawl.Change, statesDefaultReason, repe
 	if change.ErasedDigest != "" {
 		writeStringAfter(writer, `,"erased_digest":`, change.ErasedDigest)
 	}
-	if repeatsDigits {
+	if isExported {
 		writePrecisionFields(writer, change)
 	}
 	return append(writer.Buf, "}\n"...)

@@ -17,7 +17,6 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/protocol/migration"
 )
 
 const (
@@ -60,7 +59,7 @@ type BackupResponse struct {
 	// Snapshot stays pinned for a minute, and for 1 to 15 after each request that has it as since.
 	Snapshot client.Token     `json:"snapshot"`
 	IndexID  client.Timestamp `json:"index_id"`
-	// SchemaVersion is a result of FormatBackupSchemaVersion.
+	// SchemaVersion is BackupSchemaVersion.
 	SchemaVersion string `json:"schema_version"`
 	// Cursors has the start of each range. The ranges may be read concurrently.
 	Cursors []string `json:"cursors"`
@@ -69,8 +68,6 @@ type BackupResponse struct {
 	// LastRemovalTimestamp is the latest removal of any of Observers that was registered again
 	// without a backfill, or zero.
 	LastRemovalTimestamp client.Timestamp `json:"last_removal_timestamp,omitempty"`
-	// ClusterVersion is zero from a gateway of v0.4.0.
-	ClusterVersion uint32 `json:"cluster_version,omitempty"`
 }
 
 // Observer is a client.Subscription.
@@ -140,8 +137,9 @@ func (c *Client) BeginBackup(ctx context.Context) (*BackupResponse, error) {
 }
 
 // ReadBackupChunk returns the chunk at cursor. snapshot is zero in the first pass, and base in a full backup.
-// Below a clusterVersion of 8 it accepts a chunk without a checksum, as a gateway of v0.4.0 sends it.
-func (c *Client) ReadBackupChunk(ctx context.Context, cursor string, base, since, snapshot client.Token, clusterVersion uint32) (BackupChunk, error) {
+func (c *Client) ReadBackupChunk(
+	ctx context.Context, cursor string, base, since, snapshot client.Token,
+) (BackupChunk, error) {
 	query := url.Values{"cursor": {cursor}}
 	setToken(query, "base", base)
 	setToken(query, "since", since)
@@ -154,7 +152,7 @@ func (c *Client) ReadBackupChunk(ctx context.Context, cursor string, base, since
 		defer func() { _ = response.Body.Close() }()
 		content, err := io.ReadAll(io.LimitReader(response.Body, MaxChunkBytes))
 		if err == nil {
-			err = verifyChunk(query, response.Header, content, clusterVersion >= migration.ClusterVersion8)
+			err = verifyChunk(query, response.Header, content)
 		}
 		if err != nil {
 			return nil, c.wrapConnectionError(ctx, fmt.Errorf("backup chunk is incomplete: %w", err))
@@ -163,16 +161,17 @@ func (c *Client) ReadBackupChunk(ctx context.Context, cursor string, base, since
 	}}, nil
 }
 
-func verifyChunk(query url.Values, header http.Header, content []byte, requiresChecksum bool) error {
+func verifyChunk(query url.Values, header http.Header, content []byte) error {
 	chunk, err := DecompressChunk(content)
 	switch expectedByteCount, checksum := header.Get(HeaderChunkBytes), header.Get(HeaderChunkChecksum); {
 	case err != nil:
 		return err
 	case strconv.Itoa(len(chunk)) != expectedByteCount:
 		return fmt.Errorf("it has %d bytes, but header %s is %.20q", len(chunk), HeaderChunkBytes, expectedByteCount)
-	case checksum == "" && requiresChecksum:
-		return fmt.Errorf("header %s is missing; upgrade all gateways, and check that proxies forward their responses unchanged", HeaderChunkChecksum)
-	case checksum != "" && checksum != ComputeChunkChecksum(query, header.Get(HeaderNextCursor), chunk):
+	case checksum == "":
+		return fmt.Errorf("header %s is missing; check that proxies forward responses unchanged",
+			HeaderChunkChecksum)
+	case checksum != ComputeChunkChecksum(query, header.Get(HeaderNextCursor), chunk):
 		return fmt.Errorf("header %s is %.20q, which does not match the request and the response; check that proxies forward both unchanged", HeaderChunkChecksum, checksum)
 	default:
 		return nil

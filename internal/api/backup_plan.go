@@ -43,8 +43,6 @@ type BackupPlan struct {
 	Range string `json:"range,omitempty"`
 	// The Range of a segment is a cursor.
 	Segments []Segment `json:"segments"`
-	// ClusterVersion is zero from a gateway of v0.4.0.
-	ClusterVersion uint32 `json:"cluster_version,omitempty"`
 }
 
 // PlanBackup takes the snapshots of the two passes from partition 1/N. For another partition

@@ -18,7 +18,7 @@ const HeaderCallTimestamp = "Cutwater-Call-Timestamp"
 // FeedsResponse has all named feeds, by name.
 type FeedsResponse struct {
 	Feeds []admin.Feed `json:"feeds"`
-	// CallTimestamp is a new timestamp. Only ListFeeds returns one, and not from a gateway of v0.4.0.
+	// CallTimestamp is a new timestamp. Only ListFeeds returns one.
 	CallTimestamp client.Timestamp `json:"call_timestamp,omitzero"`
 }
 

@@ -79,10 +79,9 @@ type OverviewResponse struct {
 	Index      *IndexStatus `json:"index"`
 	IndexError string       `json:"index_error,omitempty"`
 	// Observers is as in StatusResponse, and the others are as in admin.Status.
-	Observers       []ObserverStatus     `json:"observers,omitempty"`
-	IsLeaderNew     bool                 `json:"leader_is_new"`
-	LinkFaults      []admin.LinkFault    `json:"link_faults,omitempty"`
-	OutdatedWorkers []admin.WorkerStatus `json:"outdated_workers,omitempty"`
+	Observers   []ObserverStatus  `json:"observers,omitempty"`
+	IsLeaderNew bool              `json:"leader_is_new"`
+	LinkFaults  []admin.LinkFault `json:"link_faults,omitempty"`
 }
 
 // MaxOverviewBlockedRows bounds OverviewResponse.Index.BlockedRows.

@@ -20,7 +20,6 @@ import (
 	"github.com/cutwater/cutwater/internal/api"
 	"github.com/cutwater/cutwater/internal/jobs/backup"
 	"github.com/cutwater/cutwater/internal/jobs/location"
-	"github.com/cutwater/cutwater/internal/protocol/migration"
 )
 
 const (
@@ -141,10 +140,8 @@ type backupRun struct {
 	// isPlanned is set once the snapshot of the second pass is fixed.
 	isPlanned bool
 	// since is the snapshot of the first pass.
-	since client.Token
-	// clusterVersion is that at the start of the current pass.
-	clusterVersion uint32
-	byteCount      atomic.Int64
+	since     client.Token
+	byteCount atomic.Int64
 	// lastRenewalTime is that of renewSnapshotPin, in Unix seconds.
 	lastRenewalTime atomic.Int64
 	// These count the ranges of the current pass.
@@ -223,7 +220,7 @@ func (r *backupRun) runFirstPass(ctx context.Context) (*backup.Checkpoint, error
 	if err != nil {
 		return nil, err
 	}
-	r.since, r.clusterVersion, ctx = first.Snapshot, first.ClusterVersion, api.WithIndexID(ctx, first.IndexID)
+	r.since, ctx = first.Snapshot, api.WithIndexID(ctx, first.IndexID)
 	if err := r.copyRanges(ctx, "notifications", first.Cursors, client.Token{}); err != nil {
 		return nil, err
 	}
@@ -249,15 +246,6 @@ func (r *backupRun) planSecondPass(ctx context.Context, checkpoint *backup.Check
 			checkpoint.ID = fmt.Sprintf("%s-%s", plan.IndexID, plan.Snapshot.Timestamp())
 		}
 	}
-	// A gateway of v0.4.0 still starts after "upgrade finalize", and does not mark the schema version.
-	if checkpoint.Plan.ClusterVersion == 0 {
-		status, err := callGateway(ctx, r.connection, r.connection.gateway.GetUpgradeStatus)
-		if err != nil {
-			return fmt.Errorf("read the cluster version: %w", err)
-		} else if status.ClusterVersion >= migration.ClusterVersion8 {
-			checkpoint.Plan.SchemaVersion = api.FormatBackupSchemaVersion(status.ClusterVersion)
-		}
-	}
 	r.isPlanned = true
 	return r.writer.SaveCheckpoint(ctx, checkpoint)
 }
@@ -272,7 +260,7 @@ func (r *backupRun) runSecondPass(ctx context.Context, checkpoint *backup.Checkp
 	for index, segment := range plan.Segments {
 		cursors[index] = segment.Range
 	}
-	r.since, r.clusterVersion, ctx = plan.Since, plan.ClusterVersion, api.WithIndexID(ctx, plan.IndexID)
+	r.since, ctx = plan.Since, api.WithIndexID(ctx, plan.IndexID)
 	if err := r.copyRanges(ctx, backup.RowFilePrefix, cursors, plan.Snapshot); err != nil {
 		return nil, err
 	}
@@ -374,7 +362,7 @@ func (r *backupRun) requestChunk(ctx context.Context, cursor string, snapshot cl
 		return nil
 	}
 	awaitChunk := sync.OnceValues(func() (api.BackupChunk, error) {
-		return r.connection.gateway.ReadBackupChunk(ctx, cursor, r.share.Base, r.since, snapshot, r.clusterVersion)
+		return r.connection.gateway.ReadBackupChunk(ctx, cursor, r.share.Base, r.since, snapshot)
 	})
 	go func() { _, _ = awaitChunk() }()
 	return awaitChunk

@@ -10,7 +10,6 @@ import (
 	"github.com/cutwater/cutwater/internal/api"
 	"github.com/cutwater/cutwater/internal/jobs/backup"
 	"github.com/cutwater/cutwater/internal/jobs/location"
-	"github.com/cutwater/cutwater/internal/protocol/migration"
 )
 
 const fullBackupAdvice = "take a full backup, with a --retain-changes that lasts until the next one"
@@ -67,9 +66,8 @@ func (r *backupRun) buildManifest(checkpoint *backup.Checkpoint, observers []api
 		ID: checkpoint.ID, ChainID: cmp.Or(r.share.ChainID, checkpoint.ID), IndexID: plan.IndexID, Base: r.baseReference,
 		Partition: r.share.GetStoredPartition(), Range: backup.Range(plan.Range), RetainChangesMilliseconds: r.retention.Milliseconds(),
 		Snapshot: api.BackupSnapshot{Token: plan.Snapshot}, SchemaVersion: plan.SchemaVersion, Observers: observers, PinID: r.selectPinID(checkpoint.ID),
-		// Until the upgrade is finalized, v0.4.0 must be able to continue the chain.
-		RecordsIncrements: plan.ClusterVersion >= migration.ClusterVersion8,
-		HasVerifiedChunks: plan.ClusterVersion >= migration.ClusterVersion8 && (r.base == nil || r.base.HasVerifiedChunks),
+		RecordsIncrements: true,
+		HasVerifiedChunks: r.base == nil || r.base.HasVerifiedChunks,
 	}
 }
 

@@ -111,7 +111,7 @@ func (g testGateway) omitPageChunks(t *testing.T) testGateway {
 	return g.interceptRequests(t, "/v1/backup/chunk", func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
 		cursor, _ := base64.RawURLEncoding.DecodeString(request.URL.Query().Get("cursor"))
 		if rows, _ := admin.DecodeBackupCursor(cursor); strings.HasPrefix(rows.Start, linkindex.PageTable) {
-			sendEmptyChunk(response, request, forward)
+			sendUndetectedEmptyChunk(response, request, forward)
 		} else {
 			forward.ServeHTTP(response, request)
 		}
@@ -125,16 +125,15 @@ func TestRevertChecksBackupOfEarlierRelease(t *testing.T) {
 	gateway.indexLines(t, sampleLines...)
 	full, increment, merged, partition := filepath.Join(root, "0"), filepath.Join(root, "1"), filepath.Join(root, "1-full"), filepath.Join(root, "partition")
 	require.NoError(t, gateway.client.Split(t.Context(), linkindex.PageTable, ""))
-	earlier := gateway.omitBackupClusterVersion(t)
-	earlier.omitPageChunks(t).writeBackupTo(t, full, "--retain-changes", "1h")
+	gateway.omitPageChunks(t).writeFormat4Backup(t, full, "--retain-changes", "1h")
 	gateway.writeBackupTo(t, increment, "--base", full)
 	mergeBackup(t, increment, merged)
-	earlier.writeBackupTo(t, partition, "--partition", "1/2", "--min-snapshot", gateway.waitForSnapshot(t))
+	gateway.writeFormat4Backup(t, partition, "--partition", "1/2", "--min-snapshot", gateway.waitForSnapshot(t))
 	for _, directory := range []string{full, increment, merged, partition} {
 		require.Contains(t, gateway.runCommand(t, "revert", "--from-backup", directory).requireExitCode(t, exitFailure).stderr, "--accept-unverified", directory)
 	}
 	gateway.requireRevert(t, [4]int64{}, "--from-backup", partition, "--accept-unverified")
-	intact, _ := earlier.writeBackup(t)
+	intact := gateway.writeFormat4Backup(t, t.TempDir())
 	gateway.requireRevert(t, [4]int64{}, "--from-backup", intact)
 }
 
@@ -161,7 +160,7 @@ func writeBackupWithoutUnindexedPages(t *testing.T) (_ testSystem, directory str
 	gateway, directory := startSystem(t, clustertest.Options{}), t.TempDir()
 	gateway.requireSuccess(t, "ingest", writeInputFile(t, "pages.jsonl", strings.Join(sampleLines, "\n")))
 	require.NoError(t, gateway.client.Split(t.Context(), linkindex.PageTable, ""))
-	gateway.omitBackupClusterVersion(t).omitPageChunks(t).writeBackupTo(t, directory)
+	gateway.omitPageChunks(t).writeFormat4Backup(t, directory)
 	gateway.startWorker(t)
 	gateway.requireSuccess(t, "wait")
 	return gateway, directory
@@ -182,7 +181,7 @@ func TestRevertToEarlierBackupRemovesLaterPages(t *testing.T) {
 	t.Parallel()
 	gateway := startIndex(t)
 	gateway.indexLines(t, sampleLines...)
-	directory, _ := gateway.omitBackupClusterVersion(t).writeBackup(t)
+	directory := gateway.writeFormat4Backup(t, t.TempDir())
 	gateway.indexLines(t, preciseLine)
 	gateway.requireRevert(t, [4]int64{0, 1}, "--from-backup", directory)
 }

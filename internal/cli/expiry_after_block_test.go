@@ -10,14 +10,9 @@ import (
 
 // startIndexWithHiddenFetch returns once the revoked time, which hides a correct fetch of revertedURL, has passed.
 func startIndexWithHiddenFetch(t *testing.T) testGateway {
-	return startGatewayWithHiddenFetch(t, func() testGateway { return startIndex(t) })
-}
-
-// startGatewayWithHiddenFetch is startIndexWithHiddenFetch on the last result of startGateway.
-func startGatewayWithHiddenFetch(t *testing.T, startGateway func() testGateway) testGateway {
 	// On a slow machine, the bad fetch time can pass before the revert begins.
 	for clockOffset := 2 * time.Second; ; clockOffset *= 2 {
-		gateway := startGateway()
+		gateway := startIndex(t)
 		gateway.indexLines(t, formatDatedLine(revertedURL, 1, goodFields))
 		target, badFetchTime := gateway.getSnapshot(t), time.Now().Add(clockOffset)
 		gateway.indexLines(t, formatTimedLine(revertedURL, badFetchTime, badFields))
@@ -75,18 +70,6 @@ func TestExpiryKeepsRevertedPageAfterUnblockAndReplay(t *testing.T) {
 	require.Empty(t, gateway.listExpiredURLs(t, 4))
 }
 
-func TestExpiryKeepsPageThatWasRevertedBeforeFinalize(t *testing.T) {
-	t.Parallel()
-	source, _ := startVersion7Index(t)
-	source.revertFetch(t, revertedURL, time.Now().Add(20*time.Hour))
-	exportText, loaded := source.exportPageText(t), startIndex(t)
-	require.NotContains(t, exportText, "revert_generation")
-	loaded.requireSuccess(t, "ingest", "--initial-load", writeInputFile(t, "pages.jsonl", exportText))
-	for _, gateway := range []testGateway{source, loaded} {
-		require.NotContains(t, gateway.listExpiredURLs(t, 4), revertedURL)
-	}
-}
-
 func TestExpiryKeepsRevertedPageAfterSecondRevert(t *testing.T) {
 	t.Parallel()
 	gateway := startIndexWithHiddenFetch(t)
@@ -98,23 +81,6 @@ func TestExpiryKeepsRevertedPageAfterSecondRevert(t *testing.T) {
 func (g testGateway) revertSecondFetch(t *testing.T, revertArguments ...string) {
 	g.indexLines(t, formatTimedLine(revertedURL, time.Now().Add(-900*time.Millisecond), badFields))
 	g.requireRevert(t, [4]int64{1}, revertArguments...)
-}
-
-func startVersion7IndexWithHiddenFetch(t *testing.T) (_ testGateway, finalizeUpgrade func()) {
-	gateway := startGatewayWithHiddenFetch(t, func() (started testGateway) {
-		started, finalizeUpgrade = startVersion7Index(t)
-		return started
-	})
-	require.NotContains(t, gateway.listExpiredURLs(t, 4), revertedURL)
-	return gateway, finalizeUpgrade
-}
-
-func TestSecondRevertMarksRevocationFromBeforeFinalize(t *testing.T) {
-	t.Parallel()
-	gateway, finalizeUpgrade := startVersion7IndexWithHiddenFetch(t)
-	finalizeUpgrade()
-	gateway.revertSecondFetch(t, "--to", gateway.getSnapshot(t))
-	require.NotContains(t, gateway.listExpiredURLs(t, 4), revertedURL)
 }
 
 func TestSecondRevertDoesNotMarkPastRevocation(t *testing.T) {
@@ -217,13 +183,6 @@ func TestExpiryDeletesPageAfterSecondRevertOfPastFetch(t *testing.T) {
 	require.Empty(t, loaded.listExpiredURLs(t, 2))
 }
 
-func TestExpiryKeepsRevertedPageAfterSecondRevertBeforeFinalize(t *testing.T) {
-	t.Parallel()
-	gateway, _ := startVersion7IndexWithHiddenFetch(t)
-	gateway.revertSecondFetch(t, "--to", gateway.getSnapshot(t))
-	require.NotContains(t, gateway.listExpiredURLs(t, 4), revertedURL)
-}
-
 func TestExpiryKeepsPageWithUnmarkedRevocationAfterRewrite(t *testing.T) {
 	t.Parallel()
 	for name, rewritePage := range map[string]func(*testing.T, testGateway) testGateway{
@@ -270,9 +229,9 @@ func TestUndoOfRevertFromBeforeFinalizeKeepsProtectionFromExpiry(t *testing.T) {
 	require.Empty(t, gateway.listExpiredURLs(t, 4))
 }
 
-func TestRevertBeforeFinalizeKeepsProtectionIfRevokedVersionIsMarkedPastDated(t *testing.T) {
+func TestRevertKeepsProtectionIfRevokedVersionIsMarkedPastDated(t *testing.T) {
 	t.Parallel()
-	gateway, _ := startVersion7Index(t)
+	gateway := startIndex(t)
 	gateway.indexLines(t, formatDatedLine(revertedURL, 1, `"revoked_through":"2020-01-05T00:00:00Z",`+goodFields))
 	target := gateway.getSnapshot(t)
 	gateway.indexLines(t, formatDatedLine(revertedURL, 2, `"revoked_through":"2020-01-06T00:00:00Z","revert_generation":1073741824,`+badFields))

@@ -48,18 +48,10 @@ func describeWorkers(status *api.StatusResponse, workerCount int) string {
 }
 
 func describeIndexWorkers(status *api.StatusResponse) string {
-	countIndexWorkers := func(workers []admin.WorkerStatus) int {
-		return len(slices.DeleteFunc(slices.Clone(workers), func(worker admin.WorkerStatus) bool { return worker.Observer != linkindex.ObserverName }))
-	}
-	workerCount, outdatedCount := countIndexWorkers(status.Cluster.Workers), countIndexWorkers(status.Cluster.OutdatedWorkers)
-	if outdatedCount == 0 {
-		return describeWorkers(status, workerCount)
-	}
-	description := formatCount(outdatedCount, "worker") + " idle until upgraded"
-	if workerCount > 0 {
-		description = formatCount(workerCount, "worker") + ", " + description
-	}
-	return description
+	workers := slices.DeleteFunc(slices.Clone(status.Cluster.Workers), func(worker admin.WorkerStatus) bool {
+		return worker.Observer != linkindex.ObserverName
+	})
+	return describeWorkers(status, len(workers))
 }
 
 // addObserverRows adds the workers of the link index, and every other observer, to the summary of status.

@@ -17,7 +17,6 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/api"
 	"github.com/cutwater/cutwater/internal/jobs/backup"
-	"github.com/cutwater/cutwater/internal/protocol/migration"
 )
 
 // defaultRestoreParallelism lets a shard build each file from several chunks.
@@ -73,9 +72,6 @@ type restoreRun struct {
 
 // restoreBackup returns the other partitions that have yet to be restored.
 func (r *restoreRun) restoreBackup(ctx context.Context) (pending []client.Partition, err error) {
-	if err := r.checkClusterVersion(ctx); err != nil {
-		return nil, err
-	}
 	summary, err := r.checkBackup(ctx)
 	if err != nil {
 		return nil, err
@@ -118,18 +114,6 @@ func (r *restoreRun) restorePartition(ctx context.Context, progress *api.Restore
 		return nil, err
 	}
 	return r.finishRestore(ctx, summary)
-}
-
-// checkClusterVersion refuses a cluster that v0.4.0 may still serve, if that release would misread the backup.
-func (r *restoreRun) checkClusterVersion(ctx context.Context) error {
-	if !r.reader.NeedsClusterVersion8() {
-		return nil
-	}
-	status, err := callGateway(ctx, r.connection, r.connection.gateway.GetUpgradeStatus)
-	if err == nil && status.ClusterVersion < migration.ClusterVersion8 {
-		return api.NewClusterVersionError(status.ClusterVersion)
-	}
-	return err
 }
 
 func (r *restoreRun) checkBackup(ctx context.Context) (backup.Summary, error) {

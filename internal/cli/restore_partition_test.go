@@ -50,12 +50,14 @@ func TestPartitionedRestoreLeavesNoPageUnindexed(t *testing.T) {
 	minimum := source.waitForSnapshot(t)
 	source.requireSuccess(t, "ingest", writeInputFile(t, "pages.jsonl", strings.Join(formatPageLines(restoredPageCount, backupTarget), "\n")))
 	// The first pass, which has the notifications, loses its chunks.
-	lossy := source.omitBackupClusterVersion(t).interceptRequests(t, "/v1/backup/chunk", func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+	lossy := source.interceptRequests(t, "/v1/backup/chunk", func(
+		response http.ResponseWriter, request *http.Request, forward http.Handler,
+	) {
 		if request.URL.Query().Has("snapshot") {
 			forward.ServeHTTP(response, request)
 			return
 		}
-		sendEmptyChunk(response, request, forward)
+		sendUndetectedEmptyChunk(response, request, forward)
 	})
 	target := startIndex(t)
 	wholeDirectory, _ := lossy.writeBackup(t)

@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"crypto/sha256"
 	"encoding/json"
-	"maps"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -16,23 +18,34 @@ import (
 	"github.com/cutwater/cutwater/internal/api"
 )
 
-// omitBackupClusterVersion returns a gateway that begins and plans a backup as one of v0.4.0 does.
-func (g testGateway) omitBackupClusterVersion(t *testing.T) testGateway {
-	return g.interceptRequests(t, "/v1/backup/", func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
-		if strings.HasSuffix(request.URL.Path, "/chunk") {
-			forward.ServeHTTP(response, request)
-			return
-		}
-		recorder, fields := httptest.NewRecorder(), map[string]json.RawMessage{}
-		request.Header.Del("Accept-Encoding")
-		forward.ServeHTTP(recorder, request)
-		assert.NoError(t, json.Unmarshal(recorder.Body.Bytes(), &fields))
-		delete(fields, "cluster_version")
-		maps.Copy(response.Header(), recorder.Header())
-		response.Header().Del("Content-Length")
-		response.WriteHeader(recorder.Code)
-		assert.NoError(t, json.NewEncoder(response).Encode(fields))
-	})
+// convertToFormat4 makes a backup one of v0.4.0, whose chunks arrived without checksums.
+func convertToFormat4(t *testing.T, directory string) {
+	original := readDirectory(t, directory)
+	var fields map[string]json.RawMessage
+	require.NoError(t, json.Unmarshal([]byte(original["manifest.json"]), &fields))
+	fields["format_version"], fields["chain_id"] = json.RawMessage("4"), fields["recorded_chain_id"]
+	for _, name := range []string{"recorded_chain_id", "verified_chunks", "instance_id"} {
+		delete(fields, name)
+	}
+	manifest, err := json.Marshal(fields)
+	require.NoError(t, err)
+	_, fileChecksums, _ := strings.Cut(original["SHA256SUMS"], "\n")
+	checksums := fmt.Appendf(nil, "%x  manifest.json\n%s", sha256.Sum256(manifest), fileChecksums)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "manifest.json"), manifest, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "SHA256SUMS"), checksums, 0o600))
+}
+
+// writeFormat4Backup returns directory.
+func (g testGateway) writeFormat4Backup(t *testing.T, directory string, arguments ...string) string {
+	g.writeBackupTo(t, directory, arguments...)
+	convertToFormat4(t, directory)
+	return directory
+}
+
+// sendUndetectedEmptyChunk loses a chunk, as a proxy could before chunks had checksums.
+func sendUndetectedEmptyChunk(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+	response.Header().Set(api.HeaderChunkChecksum, api.ComputeChunkChecksum(request.URL.Query(), api.BackupEnd, nil))
+	sendEmptyChunk(response, request, forward)
 }
 
 func sendEmptyChunk(response http.ResponseWriter, _ *http.Request, _ http.Handler) {
@@ -68,12 +81,12 @@ func TestPartitionedBackupThatLosesChunksFails(t *testing.T) {
 	}
 }
 
-// A gateway of v0.4.0 sends no checksums.
+// A backup of v0.4.0 may lack chunks.
 func TestPartitionedRestoreOfBackupThatLostChunksFails(t *testing.T) {
 	t.Parallel()
 	source, _ := startSpreadIndex(t)
 	minimum, target := source.waitForSnapshot(t), startIndex(t)
-	lossy := source.omitBackupClusterVersion(t).interceptRequests(t, "/v1/backup/chunk", sendEmptyChunk)
+	lossy := source.interceptRequests(t, "/v1/backup/chunk", sendUndetectedEmptyChunk)
 	firstDirectory, lastDirectory := t.TempDir(), t.TempDir()
 	source.requireSuccess(t, "backup", "--output-dir", firstDirectory, "--partition", "1/2", "--min-snapshot", minimum)
 	lossy.requireSuccess(t, "backup", "--output-dir", lastDirectory, "--partition", "2/2", "--min-snapshot", minimum)

@@ -139,7 +139,7 @@ func (r *revertRun) revertPages(ctx context.Context) error {
 func (r *revertRun) openBackup(ctx context.Context) (*backup.Reader, error) {
 	reader, err := r.source.openBackup(ctx)
 	if err == nil {
-		_, err = api.CheckBackupSchemaVersion(reader.SchemaVersion)
+		err = api.CheckBackupSchemaVersion(reader.SchemaVersion)
 	}
 	switch {
 	case err != nil:

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/cli/workerversion"
 	"github.com/cutwater/cutwater/internal/coordinator"
 	"github.com/cutwater/cutwater/internal/gateway"
 	"github.com/cutwater/cutwater/internal/network/security"
@@ -207,7 +206,7 @@ func completeNodeConfig(ctx context.Context, config *node.Config, options nodeOp
 		return newUsageError("other nodes cannot connect to %s; set --advertise to a host and port that they can reach", config.AdvertiseAddress)
 	}
 	config.Name, config.Logger, config.Monitor = cmp.Or(options.name, config.AdvertiseAddress), options.logger, options.monitor
-	config.MemoryBudget, config.WorkerRequirements, config.ReadRestrictions = options.budget, workerversion.GetRequirements(), workerversion.GetReadRestrictions()
+	config.MemoryBudget = options.budget
 	config.DialOptions, config.ServerOptions = options.security.dialOptions, options.security.serverOptions
 	if options.diskProfilePath != "" {
 		config.FS, err = emulateddisk.FollowFile(ctx, options.diskProfilePath)

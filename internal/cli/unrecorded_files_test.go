@@ -23,7 +23,7 @@ func TestPruneKeepsBaseOfUnrecordedIncrementInOtherDirectory(t *testing.T) {
 	t.Parallel()
 	source, root := startGateway(t), t.TempDir()
 	base, newer := filepath.Join(root, "base"), filepath.Join(root, "newer")
-	source.omitBackupClusterVersion(t).writeBackupTo(t, base, "--retain-changes", "1h")
+	source.writeFormat4Backup(t, base, "--retain-changes", "1h")
 	source.writeBackupTo(t, filepath.Join(t.TempDir(), "increment"), "--base", base)
 	source.writeBackupTo(t, newer)
 	require.Contains(t, readDirectory(t, base)["manifest.json"], `"chain_id"`)

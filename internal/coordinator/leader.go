@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/base/queue"
@@ -39,10 +38,6 @@ type leader struct {
 	recorder     *recorder.Recorder
 	// operatorMutex serializes the calls of callWithCompleteStatus.
 	operatorMutex queue.LongMutex
-	// outdatedWorkers has the workers to which AssignStores gives no stores because of their release.
-	outdatedWorkers reportTable[*pb.WorkerStatus]
-	// outdatedWorkerLogTime is when AssignStores last logged an outdated worker.
-	outdatedWorkerLogTime atomic.Pointer[time.Time]
 }
 
 // startLeader runs the background work of a term until leader.cancel is called.

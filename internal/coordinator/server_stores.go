@@ -8,12 +8,6 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-const (
-	// outdatedWorkerDelay separates the calls of a worker for which IsWorkerOutdated holds.
-	outdatedWorkerDelay       = 5 * time.Second
-	outdatedWorkerLogInterval = time.Minute
-)
-
 // RetireStore implements pb.CoordinatorServer.
 func (s server) RetireStore(_ context.Context, request *pb.RetireStoreRequest) (*pb.Empty, error) {
 	return s.callLeader(func(l *leader) error { return l.directory.RetireStore(request) })
@@ -53,17 +47,6 @@ func (s server) AssignStores(_ context.Context, request *pb.AssignmentRequest) (
 	l, err := s.getLeader()
 	if err != nil {
 		return nil, err
-	}
-	if version := l.term.State.GetClusterVersion(); s.node.WorkerRequirements.IsWorkerOutdated(request.Observer, request.Usage.GetBuild().GetMaxClusterVersion(), version) {
-		// An error would end the worker's program, which may also run other observers.
-		l.workers.Assign(&pb.AssignmentRequest{WorkerId: request.WorkerId, Observer: request.Observer, IsLeaving: true}, assignment.Stores{}, time.Now())
-		worker := &pb.WorkerStatus{Name: request.WorkerName, Observer: request.Observer, Usage: request.Usage}
-		l.outdatedWorkers.putReport(worker.Name+" "+worker.Observer, worker, outdatedWorkerDelay)
-		if last := l.outdatedWorkerLogTime.Load(); last == nil || time.Since(*last) >= outdatedWorkerLogInterval {
-			l.outdatedWorkerLogTime.Store(new(time.Now()))
-			l.term.Logger.Warn("worker is assigned no stores until it is upgraded", "worker", request.WorkerName, "observer", request.Observer, "release", request.Usage.GetBuild().GetRelease(), "cluster_version", version)
-		}
-		return &pb.AssignmentResponse{DelayMilliseconds: uint32(outdatedWorkerDelay.Milliseconds()), History: l.term.State.GetHistory()}, nil
 	}
 	stores := assignment.Stores{
 		Directory: l.term.State.GetDirectory(),

@@ -38,9 +38,6 @@ func (s server) StartHistory(_ context.Context, request *pb.StartHistoryRequest)
 // PinSnapshot implements pb.CoordinatorServer.
 func (s server) PinSnapshot(_ context.Context, request *pb.PinRequest) (*pb.Empty, error) {
 	return s.callLeader(func(l *leader) error {
-		if err := l.checkPinHolder(request); err != nil {
-			return err
-		}
 		return l.collector.PinSnapshot(request)
 	})
 }

@@ -54,7 +54,7 @@ func (c *coordinator) buildStatus(l *leader) *pb.ClusterStatus {
 	cluster.ImportedRestoreTimestamp, cluster.IsRebuilding = l.term.State.GetImportedRestoreTimestamp(), l.term.State.IsRebuilding()
 	cluster.CoordinatorMembership, cluster.ReplicaCount = l.term.State.GetMembership(), uint32(c.config.ReplicaCount)
 	cluster.IsLeaderNew, cluster.TimestampDelayMs = l.term.IsNew(), l.oracle.GetTimestampDelay().Milliseconds()
-	cluster.LinkFaults, cluster.OutdatedWorkers = l.linkFaults.listFaults(time.Now()), l.outdatedWorkers.listReports(time.Now())
+	cluster.LinkFaults = l.linkFaults.listFaults(time.Now())
 	cluster.Gateways, cluster.MaintenanceWindows = l.gateways.listReports(time.Now()), l.term.State.ListMaintenanceWindows(l.term.Clock())
 	stores, hasReplicas := l.term.State.GetDirectory().GetStores(), directory.CollectMemberNodeIDs(cluster.Shards)
 	cluster.Stores = listUnknownStores(stores, hasReplicas)

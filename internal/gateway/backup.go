@@ -12,7 +12,6 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/api"
-	"github.com/cutwater/cutwater/internal/protocol/migration"
 	"github.com/cutwater/cutwater/linkindex"
 )
 
@@ -36,8 +35,7 @@ func (s *service) handleBeginBackup(ctx context.Context, _ *request) (any, error
 	}
 	subscriptions, err := s.cluster.ListSubscriptions(ctx)
 	response := api.BackupResponse{Snapshot: snapshot.Token(), IndexID: s.index.GetCreationTimestamp(), Observers: []api.Observer{}}
-	response.ClusterVersion = s.cluster.GetClusterVersion()
-	response.SchemaVersion = api.FormatBackupSchemaVersion(response.ClusterVersion)
+	response.SchemaVersion = api.BackupSchemaVersion
 	for _, subscription := range subscriptions {
 		// Some shards have dropped its notifications. A new registration has a backfill of its own.
 		if !subscription.IsRemoving {
@@ -125,29 +123,12 @@ func (s *service) handleBeginRestore(ctx context.Context, incoming *request) (an
 	if err := cmp.Or(backupErr, snapshotErr, schemaErr); err != nil {
 		return nil, err
 	}
-	if err := s.checkRestoredSchema(ctx, schemaVersion); err != nil {
-		return nil, err
+	if err := api.CheckBackupSchemaVersion(schemaVersion); err != nil {
+		return nil, newError(api.CodeRestoreRefused, "%v", err)
 	}
 	options := linkindex.NewRestoreOptions(backupID)
 	options.Snapshot = snapshot
 	return struct{}{}, s.runRestoreStep(ctx, incoming, backupID, func(operator *admin.Client) error { return operator.BeginRestore(ctx, options) })
-}
-
-// checkRestoredSchema also refuses a backup of cluster version 8 while nodes of v0.4.0 may serve this cluster.
-func (s *service) checkRestoredSchema(ctx context.Context, schemaVersion string) error {
-	needsClusterVersion8, err := api.CheckBackupSchemaVersion(schemaVersion)
-	if err != nil {
-		return newError(api.CodeRestoreRefused, "%v", err)
-	} else if !needsClusterVersion8 {
-		return nil
-	}
-	// The response has the current cluster version.
-	if _, err := s.cluster.AllocateTimestamp(ctx); err != nil {
-		return err
-	} else if version := s.cluster.GetClusterVersion(); version < migration.ClusterVersion8 {
-		return newError(api.CodeRestoreRefused, "%v", api.NewClusterVersionError(version))
-	}
-	return nil
 }
 
 func (s *service) handleRestoreChunk(ctx context.Context, incoming *request) (any, error) {

@@ -88,8 +88,7 @@ func encodeBackupRange(rows client.Range) string {
 // cutBackupShare cuts baseRange, or else the partition's share of a new plan.
 func (s *service) cutBackupShare(ctx context.Context, shared sharedBackupPlan, partition client.Partition, baseRange string) (api.BackupPlan, error) {
 	response := api.BackupPlan{Since: shared.Since, Snapshot: shared.Snapshot, IndexID: s.index.GetCreationTimestamp(), Segments: []api.Segment{}}
-	response.ClusterVersion = s.cluster.GetClusterVersion()
-	response.SchemaVersion = api.FormatBackupSchemaVersion(response.ClusterVersion)
+	response.SchemaVersion = api.BackupSchemaVersion
 	cursor := api.BackupEnd
 	if partition.Index < len(shared.Shares) {
 		share := shared.Shares[partition.Index]

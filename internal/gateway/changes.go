@@ -174,12 +174,6 @@ func (c *changeStream) sendBatch(ctx context.Context, until *client.Snapshot) er
 		}
 	}
 	format := changefeed.Format{HasTotals: c.options.HasTotals}
-	if c.query.Views&linkindex.PageChanges != 0 {
-		var err error
-		if format.IsVersion8, err = c.index.IsVersion8Snapshot(ctx, until); err != nil {
-			return err
-		}
-	}
 	if _, err := fmt.Fprintf(c, `{"type":%q,"since":"%s","until":"%s","index_id":"%s"}`+"\n", api.EventBegin, c.checkpoint, until.Token(), c.indexID); err != nil {
 		return err
 	}

@@ -132,7 +132,7 @@ func (p *cursorPins) measureAge(snapshot client.Timestamp, defaultAge time.Durat
 	return now.Time().Sub(snapshot.Time())
 }
 
-// holdPin renews the lease of pin until its expiry, since coordinators of v0.4.0 ignore its TTL.
+// holdPin renews the lease of pin until its expiry.
 func (p *cursorPins) holdPin(snapshot client.Timestamp, pin *cursorPin) {
 	lease := p.newLease(snapshot)
 	for err := error(nil); ; {

@@ -154,7 +154,6 @@ func (r *route) serveRequest(s *service, policy accessPolicy, uploads *transfer.
 	}
 	// Queries are frequent, and pin only through cursorPins.
 	if r.timeout != queryTimeout {
-		// The coordinators take a purpose that starts with the path for that of a gateway of v0.4.0.
 		ctx = client.WithPinPurpose(ctx, fmt.Sprintf("request %s from %s", incoming.URL.EscapedPath(), incoming.RemoteAddr))
 	} else {
 		ctx = s.meterReads(ctx, incoming)

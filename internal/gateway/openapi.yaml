@@ -2308,7 +2308,6 @@ components:
         last_removal_timestamp:
           $ref: "#/components/schemas/Timestamp"
           description: The latest removal of a listed observer without a backfill. A backup that began earlier may lack its notifications.
-        cluster_version: {type: integer, description: "From 8 on, reject a chunk without `Cutwater-Chunk-Checksum`."}
     FinishRestoreRequest:
       type: object
       required: [observers]
@@ -2367,7 +2366,6 @@ components:
         schema_version: {type: string}
         range: {type: string, description: "The cursor of all rows of a partition, or `end`."}
         segments: {type: array, items: {$ref: "#/components/schemas/Segment"}}
-        cluster_version: {type: integer, description: As in `BackupResponse`.}
 
     LoadCursor:
       type: object
@@ -2652,7 +2650,6 @@ components:
         refresh_after_ms: {$ref: "#/components/schemas/Count", description: The time until a request takes the next sample.}
         samples: {type: array, items: {$ref: "#/components/schemas/Sample"}, description: In time order.}
         workers: {type: array, items: {$ref: "#/components/schemas/WorkerStatus"}, description: Those of the link index.}
-        outdated_workers: {type: array, items: {$ref: "#/components/schemas/WorkerStatus"}, description: Idle until upgraded. Absent if there are none.}
         coordinators: {type: array, items: {$ref: "#/components/schemas/CoordinatorStatus"}}
         stores:
           type: array
@@ -2700,7 +2697,6 @@ components:
             stores: {type: array, items: {$ref: "#/components/schemas/StoreStatus"}}
             shards: {type: array, items: {$ref: "#/components/schemas/ShardStatus"}}
             workers: {type: array, items: {$ref: "#/components/schemas/WorkerStatus"}}
-            outdated_workers: {type: array, items: {$ref: "#/components/schemas/WorkerStatus"}, description: Idle until upgraded. Absent if there are none.}
             leader_is_new: {type: boolean, description: The coordinators' leader may not have heard from every store and worker yet.}
             link_faults: {type: array, items: {$ref: "#/components/schemas/LinkFault"}}
             safe_point: {$ref: "#/components/schemas/Timestamp", description: The oldest timestamp that can still be read.}

@@ -117,7 +117,7 @@ func summarizeStatus(status *api.StatusResponse) (api.OverviewResponse, []api.Sh
 		Coordinators: cluster.Coordinators, Stores: make([]api.StoreOverview, len(cluster.Stores)),
 		Shards:    api.ShardTotals{Count: len(cluster.Shards), CountByState: map[string]int{}},
 		SafePoint: cluster.SafePoint, Index: limitBlockedRows(status.Index), IndexError: status.IndexError,
-		Observers: status.Observers, IsLeaderNew: cluster.IsLeaderNew, LinkFaults: cluster.LinkFaults, OutdatedWorkers: cluster.OutdatedWorkers,
+		Observers: status.Observers, IsLeaderNew: cluster.IsLeaderNew, LinkFaults: cluster.LinkFaults,
 	}
 	storeByID := map[string]*api.StoreOverview{}
 	for index, store := range cluster.Stores {

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/internal/base/sealed"
@@ -74,25 +73,6 @@ func TestClientOfLostHistoryEndsWithItsNextTimestamp(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		_, staleClient := startClientOfLostHistory(t)
 		require.ErrorIs(t, writeProbeCell(t.Context(), staleClient), client.ErrClusterReplaced)
-	})
-}
-
-// Failure: a write whose format was chosen before the rollback commits in a cluster of version 7.
-func TestWriteOfVersion8DoesNotCommitAfterRollbackToVersion7(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		cluster, isUpgraded := startVersion7Cluster(t)
-		staleClient := cluster.NewClient()
-		require.NoError(t, writeProbeCell(t.Context(), staleClient))
-		rollBack := copyCluster(cluster)
-		isUpgraded.Store(true)
-		time.Sleep(20 * time.Second)
-		_, err := admin.New(staleClient).FinalizeUpgrade(t.Context())
-		require.NoError(t, err)
-		require.NoError(t, writeProbeCell(t.Context(), staleClient))
-		rollBack()
-		require.EqualValues(t, 8, staleClient.GetClusterVersion())
-		require.ErrorIs(t, writeProbeCell(t.Context(), staleClient), client.ErrClusterReplaced)
-		require.NoError(t, writeProbeCell(t.Context(), cluster.NewClient()))
 	})
 }
 

@@ -20,13 +20,12 @@ func (s *service) runSchemaUpgrades(ctx context.Context, enablesRankingViews boo
 	// The index ID cannot tell: one that is read during a restore is already that of its result.
 	var upgradedHistoryStart client.Timestamp
 	var upgradedTimeline client.Timeline
-	var upgradedClusterVersion uint32
 	for {
-		historyStart, timeline, clusterVersion := s.cluster.GetHistoryStart(), s.cluster.GetTimeline(), s.cluster.GetClusterVersion()
-		if timeline != upgradedTimeline || historyStart != upgradedHistoryStart || clusterVersion != upgradedClusterVersion {
-			if err := s.upgradeIndexAtVersion(ctx, clusterVersion, enablesRankingViews); err == nil {
-				upgradedHistoryStart, upgradedTimeline, upgradedClusterVersion = historyStart, timeline, clusterVersion
-			} else if ctx.Err() == nil && !isTransientError(err) && s.cluster.GetClusterVersion() == clusterVersion {
+		historyStart, timeline := s.cluster.GetHistoryStart(), s.cluster.GetTimeline()
+		if timeline != upgradedTimeline || historyStart != upgradedHistoryStart {
+			if err := s.upgradeIndex(ctx, enablesRankingViews); err == nil {
+				upgradedHistoryStart, upgradedTimeline = historyStart, timeline
+			} else if ctx.Err() == nil && !isTransientError(err) {
 				s.logger.Warn("schema upgrade failed and will be retried", "error", err)
 			}
 		}
@@ -34,21 +33,6 @@ func (s *service) runSchemaUpgrades(ctx context.Context, enablesRankingViews boo
 			return
 		}
 	}
-}
-
-// upgradeIndexAtVersion cancels upgradeIndex once the cluster version differs from clusterVersion,
-// so that the steps of the new version do not wait for the fill, which resumes from its cursors.
-func (s *service) upgradeIndexAtVersion(ctx context.Context, clusterVersion uint32, enablesRankingViews bool) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		for rpc.Sleep(ctx, upgradeCheckInterval) == nil {
-			if s.cluster.GetClusterVersion() != clusterVersion {
-				cancel()
-			}
-		}
-	}()
-	return s.upgradeIndex(ctx, enablesRankingViews)
 }
 
 func (s *service) upgradeIndex(ctx context.Context, enablesRankingViews bool) error {

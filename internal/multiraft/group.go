@@ -105,10 +105,10 @@ func (h *Host) NewGroup(config GroupConfig) (*Group, error) {
 		Bounds: h.config.RestartRecord.GetBounds(id), IsRestart: isRestart, CampaignsImmediately: config.CampaignsImmediately,
 		HasRegistry: h.config.CommitRegistry != nil, HasMembershipSource: h.config.MembershipSource != nil,
 		HasProtobufCommands: h.config.HasProtobufCommands, MemoryBudget: h.config.MemoryBudget, Prober: h.prober, IsSlow: h.isSlow.Load,
-		CanSealLog: h.config.CanSealLog,
-		OnReady:    func() { h.readyGroups = append(h.readyGroups, g) },
-		IsLost:     h.config.Owner.IsLost, CheckLostWrites: h.config.CheckLostWrites, NewNonce: nonce.New, ResolveAddress: h.config.Owner.ResolveAddress,
-		Logger: g.logger, RaftLogger: monitor.LibraryLogger{Library: "raft", Logger: g.logger},
+		OnReady: func() { h.readyGroups = append(h.readyGroups, g) },
+		IsLost:  h.config.Owner.IsLost, CheckLostWrites: h.config.CheckLostWrites, NewNonce: nonce.New,
+		ResolveAddress: h.config.Owner.ResolveAddress,
+		Logger:         g.logger, RaftLogger: monitor.LibraryLogger{Library: "raft", Logger: g.logger},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("start group %d: %w", id.Group, err)

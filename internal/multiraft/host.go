@@ -103,8 +103,6 @@ type Config struct {
 	HasProtobufCommands bool
 	// CommitRegistry may be nil. A rollback that a replica cannot detect may then lose commits.
 	CommitRegistry CommitRegistry
-	// CanSealLog is as in replica.Config. It must not block.
-	CanSealLog func() bool
 	// FailWithLostWrites stops the node, whose disk the CommitRegistry has shown to be rolled
 	// back. It must not block.
 	FailWithLostWrites func(cause error)

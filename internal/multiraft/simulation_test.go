@@ -320,7 +320,7 @@ func (n *simulatedNode) start() {
 	host := NewHost(Config{
 		ClusterID: 1, NodeID: n.id, Log: log, RestartRecord: record, LogRetentionBytes: 4 << 10, Owner: n, DialOptions: s.getDialOptions(s.listeners), Logger: slog.New(slog.DiscardHandler),
 		// A node that has lost writes runs on, and so tries to lead again.
-		CommitRegistry: s.getCommitRegistry(ctx), FailWithLostWrites: func(error) {}, CanSealLog: func() bool { return true },
+		CommitRegistry: s.getCommitRegistry(ctx), FailWithLostWrites: func(error) {},
 	})
 	n.host.Store(host)
 	n.startReplica(host)

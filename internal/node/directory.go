@@ -45,7 +45,7 @@ func (n *Node) openDirectory(role string) (io.Closer, error) {
 		return nil, fmt.Errorf("data directory %s is in use by another process: %w", n.DataDirectory, err)
 	}
 	if err = n.readIdentity(role); err == nil && n.identity.Load() == nil {
-		identity := &pb.NodeIdentity{FormatVersion: migration.FirstClusterVersion, Role: role, NodeId: nonce.New()}
+		identity := &pb.NodeIdentity{FormatVersion: migration.MinClusterVersion, Role: role, NodeId: nonce.New()}
 		err = errors.Join(n.writeIdentity(identity), raftlog.SyncAncestors(n.FS, n.DataDirectory))
 	}
 	if err != nil {

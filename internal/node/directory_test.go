@@ -93,8 +93,12 @@ func TestOlderDirectoryGetsCurrentVersionBeforeRoleRuns(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "IDENTITY"), []byte(`{"formatVersion": 3, "role": "store", "nodeId": "7", "clusterId": "9"}`), 0o600))
 	require.NoError(t, runNode(t, directory, "store", func(n *node.Node) error {
 		identity, err := n.ReadFile("IDENTITY")
-		checksum := crc32.ChecksumIEEE(pb.MustMarshal(&pb.NodeIdentity{FormatVersion: migration.FirstClusterVersion, Role: "store", NodeId: 7, ClusterId: 9}))
-		require.JSONEq(t, fmt.Sprintf(`{"formatVersion": %d, "role": "store", "nodeId": "7", "clusterId": "9", "checksum": %d}`, migration.FirstClusterVersion, checksum), string(identity))
+		checksum := crc32.ChecksumIEEE(pb.MustMarshal(&pb.NodeIdentity{
+			FormatVersion: migration.MinClusterVersion, Role: "store", NodeId: 7, ClusterId: 9,
+		}))
+		require.JSONEq(t, fmt.Sprintf(
+			`{"formatVersion": %d, "role": "store", "nodeId": "7", "clusterId": "9", "checksum": %d}`,
+			migration.MinClusterVersion, checksum), string(identity))
 		return err
 	}))
 }

@@ -59,10 +59,6 @@ type Config struct {
 	Scheduler *timeslice.Scheduler
 	// DefersRaftLog leaves the call of OpenRaftLog to the role.
 	DefersRaftLog bool
-	// WorkerRequirements are enforced on assignments, claims and prewrites.
-	WorkerRequirements migration.WorkerRequirements
-	// ReadRestrictions are enforced by the stores.
-	ReadRestrictions []migration.ReadRestriction
 
 	// FS replaces the operating system's file system.
 	FS vfs.FS
@@ -147,7 +143,7 @@ func Run(ctx context.Context, config Config, role string, runRole func(context.C
 	defer closeDisk()
 	go n.Disk.Run(diskContext)
 	n.Monitor.AddSource(n.readDiskMetrics)
-	if err := n.raiseFormatVersion(migration.FirstClusterVersion); err != nil {
+	if err := n.raiseFormatVersion(migration.MinClusterVersion); err != nil {
 		return err
 	}
 	if err := n.readLostWrites(); err != nil {
@@ -235,7 +231,6 @@ func (n *Node) NewHost(owner multiraft.Owner, registry multiraft.CommitRegistry,
 		CatchUpRetentionBytes: n.CatchUpRetentionBytes, MembershipSource: memberships, CheckLostWrites: n.CheckLostWrites,
 		TakeLongestRead: n.readTimer.takeLongestRead, CommitRegistry: registry, FailWithLostWrites: n.FailWithLostWrites,
 		HasProtobufCommands: true, IOBudget: n.IOBudget, CheckConnection: n.checkConnection,
-		CanSealLog: func() bool { return n.GetClusterVersion() >= migration.ClusterVersion8 },
 	})
 }
 

@@ -68,14 +68,11 @@ func newStore(ctx context.Context, n *node.Node, config Config, router *routing.
 			return response.GetStoredReplica(), err
 		},
 	})
-	s.snapshots = snapshot.NewReceiver(ctx, snapshot.Config{Engine: s.engine, Target: s.replicas, Peers: peers, GetClusterVersion: n.GetClusterVersion})
+	s.snapshots = snapshot.NewReceiver(ctx, snapshot.Config{Engine: s.engine, Target: s.replicas, Peers: peers})
 	s.leaders = leader.NewSet(ctx, leader.Config{
 		Replicas: s.replicas, Engine: s.engine, Pipeline: s.pipeline, Admission: s.admission, Router: router, Events: &s.events, Tasks: &s.tasks,
-		Logger:             n.Logger,
-		ConfirmAll:         func(confirmations []multiraft.Confirmation) { s.host.ConfirmAll(confirmations) },
-		GetClusterVersion:  func() uint32 { return max(n.GetClusterVersion(), router.GetClusterVersion()) },
-		WorkerRequirements: n.WorkerRequirements,
-		ReadRestrictions:   n.ReadRestrictions,
+		Logger:     n.Logger,
+		ConfirmAll: func(confirmations []multiraft.Confirmation) { s.host.ConfirmAll(confirmations) },
 	})
 	s.dispatcher = dispatch.NewDispatcher(dispatch.Config{
 		MaxBacklog: config.MaxBacklog, Replicas: s.replicas, Leaders: s.leaders, Admission: s.admission, Router: router, Events: &s.events,

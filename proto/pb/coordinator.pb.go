@@ -3143,8 +3143,6 @@ type ClusterStatus struct {
 	TimestampDelayMs int64 `protobuf:"varint,840,opt,name=timestamp_delay_ms,json=timestampDelayMs,proto3" json:"timestamp_delay_ms,omitempty"`
 	// The leader's --replicas. Zero is unknown.
 	ReplicaCount uint32 `protobuf:"varint,841,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	// Those that are assigned no stores until they are upgraded. workers omits them.
-	OutdatedWorkers []*WorkerStatus `protobuf:"bytes,11,rep,name=outdated_workers,json=outdatedWorkers,proto3" json:"outdated_workers,omitempty"`
 	// A rebuild of the coordinators is unfinished. Release v0.4.0 never sets it.
 	IsRebuilding  bool `protobuf:"varint,842,opt,name=is_rebuilding,json=isRebuilding,proto3" json:"is_rebuilding,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3291,13 +3289,6 @@ func (x *ClusterStatus) GetReplicaCount() uint32 {
 		return x.ReplicaCount
 	}
 	return 0
-}
-
-func (x *ClusterStatus) GetOutdatedWorkers() []*WorkerStatus {
-	if x != nil {
-		return x.OutdatedWorkers
-	}
-	return nil
 }
 
 func (x *ClusterStatus) GetIsRebuilding() bool {
@@ -3694,7 +3685,7 @@ type CoordinatorState struct {
 	// descriptors have replaced in part has the remaining range.
 	RegisteredShards []*ShardDescriptor `protobuf:"bytes,130,rep,name=registered_shards,json=registeredShards,proto3" json:"registered_shards,omitempty"`
 	Collector        *CollectorState    `protobuf:"bytes,160,opt,name=collector,proto3" json:"collector,omitempty"`
-	// Zero stands for migration.FirstClusterVersion.
+	// Zero stands for migration.MinClusterVersion.
 	ClusterVersion uint32 `protobuf:"varint,400,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The last one of each failure domain.
 	MaintenanceWindows []*MaintenanceWindow `protobuf:"bytes,401,rep,name=maintenance_windows,json=maintenanceWindows,proto3" json:"maintenance_windows,omitempty"`
@@ -5021,7 +5012,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\fwaiting_node\x18\x01 \x01(\tR\vwaitingNode\x12!\n" +
 	"\fmissing_node\x18\x02 \x01(\tR\vmissingNode\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\x16\n" +
-	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\xac\a\n" +
+	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\xe9\x06\n" +
 	"\rClusterStatus\x12?\n" +
 	"\fcoordinators\x18\x01 \x03(\v2\x1b.cutwater.CoordinatorStatusR\fcoordinators\x12-\n" +
 	"\x06stores\x18\x02 \x03(\v2\x15.cutwater.StoreStatusR\x06stores\x12-\n" +
@@ -5041,8 +5032,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x13maintenance_windows\x18\x90\x03 \x03(\v2\x1b.cutwater.MaintenanceWindowR\x12maintenanceWindows\x124\n" +
 	"\bgateways\x18\x91\x03 \x03(\v2\x17.cutwater.GatewayReportR\bgateways\x12-\n" +
 	"\x12timestamp_delay_ms\x18\xc8\x06 \x01(\x03R\x10timestampDelayMs\x12$\n" +
-	"\rreplica_count\x18\xc9\x06 \x01(\rR\freplicaCount\x12A\n" +
-	"\x10outdated_workers\x18\v \x03(\v2\x16.cutwater.WorkerStatusR\x0foutdatedWorkers\x12$\n" +
+	"\rreplica_count\x18\xc9\x06 \x01(\rR\freplicaCount\x12$\n" +
 	"\ris_rebuilding\x18\xca\x06 \x01(\bR\fisRebuilding\"\xcf\x01\n" +
 	"\fWorkerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -5388,109 +5378,108 @@ var file_cutwater_coordinator_proto_depIdxs = []int32{
 	69,  // 57: cutwater.ClusterStatus.coordinator_membership:type_name -> cutwater.Membership
 	72,  // 58: cutwater.ClusterStatus.maintenance_windows:type_name -> cutwater.MaintenanceWindow
 	73,  // 59: cutwater.ClusterStatus.gateways:type_name -> cutwater.GatewayReport
-	37,  // 60: cutwater.ClusterStatus.outdated_workers:type_name -> cutwater.WorkerStatus
-	3,   // 61: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
-	3,   // 62: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	4,   // 63: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	58,  // 64: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	16,  // 65: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
-	3,   // 66: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	15,  // 67: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	69,  // 68: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	11,  // 69: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	68,  // 70: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	68,  // 71: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	59,  // 72: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
-	43,  // 73: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
-	74,  // 74: cutwater.CoordinatorState.timelines:type_name -> cutwater.Timeline
-	75,  // 75: cutwater.CoordinatorState.legacy_epochs:type_name -> cutwater.LegacyEpoch
-	76,  // 76: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
-	68,  // 77: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
-	42,  // 78: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
-	72,  // 79: cutwater.CoordinatorState.maintenance_windows:type_name -> cutwater.MaintenanceWindow
-	77,  // 80: cutwater.CoordinatorState.event_log:type_name -> cutwater.EventLog
-	48,  // 81: cutwater.CoordinatorState.store_outages:type_name -> cutwater.StoreOutages
-	60,  // 82: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
-	61,  // 83: cutwater.CollectorState.feeds:type_name -> cutwater.CollectorState.Feed
-	23,  // 84: cutwater.CollectorState.inherited_leases:type_name -> cutwater.PinRequest
-	8,   // 85: cutwater.Rebuild.cutoffs:type_name -> cutwater.HistoryCutoff
-	4,   // 86: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	68,  // 87: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	68,  // 88: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	78,  // 89: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
-	43,  // 90: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	74,  // 91: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
-	74,  // 92: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
-	75,  // 93: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
-	68,  // 94: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
-	42,  // 95: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
-	72,  // 96: cutwater.CoordinatorCommand.maintenance_window:type_name -> cutwater.MaintenanceWindow
-	77,  // 97: cutwater.CoordinatorCommand.event_log:type_name -> cutwater.EventLog
-	48,  // 98: cutwater.CoordinatorCommand.store_outages:type_name -> cutwater.StoreOutages
-	62,  // 99: cutwater.StoreOutages.durations_ms:type_name -> cutwater.StoreOutages.DurationsMsEntry
-	9,   // 100: cutwater.HistoryCutoff.JoinsEntry.value:type_name -> cutwater.RebuildJoinList
-	47,  // 101: cutwater.HeartbeatRequest.LaggingVotersEntry.value:type_name -> cutwater.ShardIdList
-	79,  // 102: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
-	60,  // 103: cutwater.CollectorState.Feed.position:type_name -> cutwater.CollectorState.Sample
-	1,   // 104: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	80,  // 105: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	12,  // 106: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	1,   // 107: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	45,  // 108: cutwater.Coordinator.ForecastRows:input_type -> cutwater.RowForecast
-	18,  // 109: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	20,  // 110: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	23,  // 111: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	81,  // 112: cutwater.Coordinator.UpdateFeeds:input_type -> cutwater.FeedRequest
-	24,  // 113: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	74,  // 114: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
-	82,  // 115: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
-	25,  // 116: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	26,  // 117: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	28,  // 118: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	27,  // 119: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
-	78,  // 120: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
-	30,  // 121: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
-	1,   // 122: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
-	83,  // 123: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	32,  // 124: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	1,   // 125: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	1,   // 126: cutwater.Coordinator.FinalizeUpgrade:input_type -> cutwater.Empty
-	84,  // 127: cutwater.Coordinator.SetMaintenance:input_type -> cutwater.MaintenanceRequest
-	85,  // 128: cutwater.Coordinator.RecordEvent:input_type -> cutwater.Event
-	86,  // 129: cutwater.Coordinator.ListEvents:input_type -> cutwater.ListEventsRequest
-	73,  // 130: cutwater.Coordinator.ReportGateway:input_type -> cutwater.GatewayReport
-	2,   // 131: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	87,  // 132: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	13,  // 133: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	14,  // 134: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	46,  // 135: cutwater.Coordinator.ForecastRows:output_type -> cutwater.ForecastStatus
-	19,  // 136: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	22,  // 137: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	1,   // 138: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	88,  // 139: cutwater.Coordinator.UpdateFeeds:output_type -> cutwater.FeedResponse
-	1,   // 140: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	1,   // 141: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
-	89,  // 142: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
-	1,   // 143: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	1,   // 144: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	29,  // 145: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	1,   // 146: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
-	90,  // 147: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
-	30,  // 148: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
-	31,  // 149: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
-	1,   // 150: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	33,  // 151: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	36,  // 152: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	1,   // 153: cutwater.Coordinator.FinalizeUpgrade:output_type -> cutwater.Empty
-	1,   // 154: cutwater.Coordinator.SetMaintenance:output_type -> cutwater.Empty
-	1,   // 155: cutwater.Coordinator.RecordEvent:output_type -> cutwater.Empty
-	77,  // 156: cutwater.Coordinator.ListEvents:output_type -> cutwater.EventLog
-	1,   // 157: cutwater.Coordinator.ReportGateway:output_type -> cutwater.Empty
-	131, // [131:158] is the sub-list for method output_type
-	104, // [104:131] is the sub-list for method input_type
-	104, // [104:104] is the sub-list for extension type_name
-	104, // [104:104] is the sub-list for extension extendee
-	0,   // [0:104] is the sub-list for field type_name
+	3,   // 60: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	3,   // 61: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	4,   // 62: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	58,  // 63: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	16,  // 64: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
+	3,   // 65: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	15,  // 66: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	69,  // 67: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	11,  // 68: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	68,  // 69: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	68,  // 70: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	59,  // 71: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
+	43,  // 72: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	74,  // 73: cutwater.CoordinatorState.timelines:type_name -> cutwater.Timeline
+	75,  // 74: cutwater.CoordinatorState.legacy_epochs:type_name -> cutwater.LegacyEpoch
+	76,  // 75: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
+	68,  // 76: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
+	42,  // 77: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
+	72,  // 78: cutwater.CoordinatorState.maintenance_windows:type_name -> cutwater.MaintenanceWindow
+	77,  // 79: cutwater.CoordinatorState.event_log:type_name -> cutwater.EventLog
+	48,  // 80: cutwater.CoordinatorState.store_outages:type_name -> cutwater.StoreOutages
+	60,  // 81: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
+	61,  // 82: cutwater.CollectorState.feeds:type_name -> cutwater.CollectorState.Feed
+	23,  // 83: cutwater.CollectorState.inherited_leases:type_name -> cutwater.PinRequest
+	8,   // 84: cutwater.Rebuild.cutoffs:type_name -> cutwater.HistoryCutoff
+	4,   // 85: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	68,  // 86: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	68,  // 87: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	78,  // 88: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
+	43,  // 89: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	74,  // 90: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
+	74,  // 91: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
+	75,  // 92: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
+	68,  // 93: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
+	42,  // 94: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
+	72,  // 95: cutwater.CoordinatorCommand.maintenance_window:type_name -> cutwater.MaintenanceWindow
+	77,  // 96: cutwater.CoordinatorCommand.event_log:type_name -> cutwater.EventLog
+	48,  // 97: cutwater.CoordinatorCommand.store_outages:type_name -> cutwater.StoreOutages
+	62,  // 98: cutwater.StoreOutages.durations_ms:type_name -> cutwater.StoreOutages.DurationsMsEntry
+	9,   // 99: cutwater.HistoryCutoff.JoinsEntry.value:type_name -> cutwater.RebuildJoinList
+	47,  // 100: cutwater.HeartbeatRequest.LaggingVotersEntry.value:type_name -> cutwater.ShardIdList
+	79,  // 101: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
+	60,  // 102: cutwater.CollectorState.Feed.position:type_name -> cutwater.CollectorState.Sample
+	1,   // 103: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	80,  // 104: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	12,  // 105: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,   // 106: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	45,  // 107: cutwater.Coordinator.ForecastRows:input_type -> cutwater.RowForecast
+	18,  // 108: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	20,  // 109: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	23,  // 110: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	81,  // 111: cutwater.Coordinator.UpdateFeeds:input_type -> cutwater.FeedRequest
+	24,  // 112: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	74,  // 113: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
+	82,  // 114: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
+	25,  // 115: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	26,  // 116: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	28,  // 117: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	27,  // 118: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
+	78,  // 119: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
+	30,  // 120: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
+	1,   // 121: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
+	83,  // 122: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	32,  // 123: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,   // 124: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	1,   // 125: cutwater.Coordinator.FinalizeUpgrade:input_type -> cutwater.Empty
+	84,  // 126: cutwater.Coordinator.SetMaintenance:input_type -> cutwater.MaintenanceRequest
+	85,  // 127: cutwater.Coordinator.RecordEvent:input_type -> cutwater.Event
+	86,  // 128: cutwater.Coordinator.ListEvents:input_type -> cutwater.ListEventsRequest
+	73,  // 129: cutwater.Coordinator.ReportGateway:input_type -> cutwater.GatewayReport
+	2,   // 130: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	87,  // 131: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	13,  // 132: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	14,  // 133: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	46,  // 134: cutwater.Coordinator.ForecastRows:output_type -> cutwater.ForecastStatus
+	19,  // 135: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	22,  // 136: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,   // 137: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	88,  // 138: cutwater.Coordinator.UpdateFeeds:output_type -> cutwater.FeedResponse
+	1,   // 139: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	1,   // 140: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
+	89,  // 141: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
+	1,   // 142: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,   // 143: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	29,  // 144: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	1,   // 145: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
+	90,  // 146: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
+	30,  // 147: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
+	31,  // 148: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
+	1,   // 149: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	33,  // 150: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	36,  // 151: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	1,   // 152: cutwater.Coordinator.FinalizeUpgrade:output_type -> cutwater.Empty
+	1,   // 153: cutwater.Coordinator.SetMaintenance:output_type -> cutwater.Empty
+	1,   // 154: cutwater.Coordinator.RecordEvent:output_type -> cutwater.Empty
+	77,  // 155: cutwater.Coordinator.ListEvents:output_type -> cutwater.EventLog
+	1,   // 156: cutwater.Coordinator.ReportGateway:output_type -> cutwater.Empty
+	130, // [130:157] is the sub-list for method output_type
+	103, // [103:130] is the sub-list for method input_type
+	103, // [103:103] is the sub-list for extension type_name
+	103, // [103:103] is the sub-list for extension extendee
+	0,   // [0:103] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }

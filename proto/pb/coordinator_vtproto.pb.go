@@ -1069,13 +1069,6 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 		}
 		r.Gateways = tmpContainer
 	}
-	if rhs := m.OutdatedWorkers; rhs != nil {
-		tmpContainer := make([]*WorkerStatus, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.OutdatedWorkers = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3148,23 +3141,6 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 	}
 	for i, vx := range this.Workers {
 		vy := that.Workers[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &WorkerStatus{}
-			}
-			if q == nil {
-				q = &WorkerStatus{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if len(this.OutdatedWorkers) != len(that.OutdatedWorkers) {
-		return false
-	}
-	for i, vx := range this.OutdatedWorkers {
-		vy := that.OutdatedWorkers[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
 				p = &WorkerStatus{}
@@ -7153,18 +7129,6 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x8a
 		}
 	}
-	if len(m.OutdatedWorkers) > 0 {
-		for iNdEx := len(m.OutdatedWorkers) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.OutdatedWorkers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x5a
-		}
-	}
 	if len(m.Workers) > 0 {
 		for iNdEx := len(m.Workers) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Workers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -9786,12 +9750,6 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if len(m.Workers) > 0 {
 		for _, e := range m.Workers {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.OutdatedWorkers) > 0 {
-		for _, e := range m.OutdatedWorkers {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -18163,40 +18121,6 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Workers = append(m.Workers, &WorkerStatus{})
 			if err := m.Workers[len(m.Workers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 11:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OutdatedWorkers", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.OutdatedWorkers = append(m.OutdatedWorkers, &WorkerStatus{})
-			if err := m.OutdatedWorkers[len(m.OutdatedWorkers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -30211,40 +30135,6 @@ func (m *ClusterStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Workers = append(m.Workers, &WorkerStatus{})
 			if err := m.Workers[len(m.Workers)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 11:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OutdatedWorkers", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.OutdatedWorkers = append(m.OutdatedWorkers, &WorkerStatus{})
-			if err := m.OutdatedWorkers[len(m.OutdatedWorkers)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

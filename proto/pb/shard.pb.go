@@ -596,7 +596,7 @@ type ShardState struct {
 	// By observer, the timestamp of its last removal, which ends each earlier registration.
 	ObserverRemovals []*RemoveObserverCommand `protobuf:"bytes,32,rep,name=observer_removals,json=observerRemovals,proto3" json:"observer_removals,omitempty"`
 	// Selects how commands are evaluated and applied. It changes only with the epoch. Zero stands
-	// for migration.FirstClusterVersion.
+	// for migration.MinClusterVersion.
 	ClusterVersion uint32 `protobuf:"varint,400,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

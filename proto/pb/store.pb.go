@@ -1948,10 +1948,8 @@ type ReadRequest struct {
 	// For a scan of changes: as in mvcc.ChangeOptions.
 	PartitionIndex uint32 `protobuf:"varint,80,opt,name=partition_index,json=partitionIndex,proto3" json:"partition_index,omitempty"`
 	PartitionCount uint32 `protobuf:"varint,81,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
-	// As in ClaimRequest.
-	MaxClusterVersion uint32 `protobuf:"varint,11,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -2092,13 +2090,6 @@ func (x *ReadRequest) GetPartitionIndex() uint32 {
 func (x *ReadRequest) GetPartitionCount() uint32 {
 	if x != nil {
 		return x.PartitionCount
-	}
-	return 0
-}
-
-func (x *ReadRequest) GetMaxClusterVersion() uint32 {
-	if x != nil {
-		return x.MaxClusterVersion
 	}
 	return 0
 }
@@ -2258,10 +2249,8 @@ type PrewriteRequest struct {
 	FirstStartTimestamp uint64 `protobuf:"varint,16,opt,name=first_start_timestamp,json=firstStartTimestamp,proto3" json:"first_start_timestamp,omitempty"`
 	// The size of the rows of all prewrites of the transaction.
 	TransactionBytes int64 `protobuf:"varint,240,opt,name=transaction_bytes,json=transactionBytes,proto3" json:"transaction_bytes,omitempty"`
-	// As in ClaimRequest.
-	MaxClusterVersion uint32 `protobuf:"varint,17,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PrewriteRequest) Reset() {
@@ -2353,13 +2342,6 @@ func (x *PrewriteRequest) GetFirstStartTimestamp() uint64 {
 func (x *PrewriteRequest) GetTransactionBytes() int64 {
 	if x != nil {
 		return x.TransactionBytes
-	}
-	return 0
-}
-
-func (x *PrewriteRequest) GetMaxClusterVersion() uint32 {
-	if x != nil {
-		return x.MaxClusterVersion
 	}
 	return 0
 }
@@ -2732,11 +2714,9 @@ type ClaimRequest struct {
 	// notified above this timestamp.
 	Timestamp uint64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The columns to read in each claimed row at timestamp, in ascending order.
-	Columns [][]byte `protobuf:"bytes,4,rep,name=columns,proto3" json:"columns,omitempty"`
-	// The greatest cluster version that the sender supports. v0.4.0 omits it.
-	MaxClusterVersion uint32 `protobuf:"varint,5,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	Columns       [][]byte `protobuf:"bytes,4,rep,name=columns,proto3" json:"columns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClaimRequest) Reset() {
@@ -2795,13 +2775,6 @@ func (x *ClaimRequest) GetColumns() [][]byte {
 		return x.Columns
 	}
 	return nil
-}
-
-func (x *ClaimRequest) GetMaxClusterVersion() uint32 {
-	if x != nil {
-		return x.MaxClusterVersion
-	}
-	return 0
 }
 
 type ClaimResponse struct {
@@ -5036,7 +5009,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\rColumnAddress\x12\x1d\n" +
 	"\n" +
 	"is_counter\x18\x01 \x01(\bR\tisCounter\x12\x16\n" +
-	"\x06column\x18\x02 \x01(\fR\x06column\"\x8e\x05\n" +
+	"\x06column\x18\x02 \x01(\fR\x06column\"\xde\x04\n" +
 	"\vReadRequest\x12 \n" +
 	"\vis_indexing\x18\xe2\x04 \x01(\bR\n" +
 	"isIndexing\x12\x1c\n" +
@@ -5058,8 +5031,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x11includes_reserved\x18< \x01(\bR\x10includesReserved\x12:\n" +
 	"\fstart_column\x18= \x01(\v2\x17.cutwater.ColumnAddressR\vstartColumn\x12'\n" +
 	"\x0fpartition_index\x18P \x01(\rR\x0epartitionIndex\x12'\n" +
-	"\x0fpartition_count\x18Q \x01(\rR\x0epartitionCount\x12.\n" +
-	"\x13max_cluster_version\x18\v \x01(\rR\x11maxClusterVersion\"\xa0\x03\n" +
+	"\x0fpartition_count\x18Q \x01(\rR\x0epartitionCount\"\xa0\x03\n" +
 	"\fReadResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1d\n" +
 	"\n" +
@@ -5075,7 +5047,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x13previous_locked_row\x18\x11 \x01(\fR\x11previousLockedRow\x12&\n" +
 	"\x0fnext_locked_row\x18\x12 \x01(\fR\rnextLockedRow\x12\x1d\n" +
 	"\n" +
-	"view_floor\x18\x13 \x01(\x04R\tviewFloor\"\xae\x03\n" +
+	"view_floor\x18\x13 \x01(\x04R\tviewFloor\"\xfe\x02\n" +
 	"\x0fPrewriteRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12\x1f\n" +
 	"\vprimary_row\x18\x02 \x01(\fR\n" +
@@ -5087,8 +5059,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\vfrees_space\x18\xa0\x01 \x01(\bR\n" +
 	"freesSpace\x122\n" +
 	"\x15first_start_timestamp\x18\x10 \x01(\x04R\x13firstStartTimestamp\x12,\n" +
-	"\x11transaction_bytes\x18\xf0\x01 \x01(\x03R\x10transactionBytes\x12.\n" +
-	"\x13max_cluster_version\x18\x11 \x01(\rR\x11maxClusterVersionJ\x06\b\xf1\x01\x10\xf2\x01\"\xe7\x01\n" +
+	"\x11transaction_bytes\x18\xf0\x01 \x01(\x03R\x10transactionBytesJ\x06\b\xf1\x01\x10\xf2\x01\"\xe7\x01\n" +
 	"\x17ConditionalWriteRequest\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12%\n" +
 	"\x0eversion_offset\x18\x02 \x01(\rR\rversionOffset\x12#\n" +
@@ -5135,13 +5106,12 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\aUNKNOWN\x10\x03\"d\n" +
 	"\x0eResolveRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12)\n" +
-	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\"\xb6\x01\n" +
+	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\"\x86\x01\n" +
 	"\fClaimRequest\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12\"\n" +
 	"\rmax_row_count\x18\x02 \x01(\rR\vmaxRowCount\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12\x18\n" +
-	"\acolumns\x18\x04 \x03(\fR\acolumns\x12.\n" +
-	"\x13max_cluster_version\x18\x05 \x01(\rR\x11maxClusterVersion\"\xcd\x01\n" +
+	"\acolumns\x18\x04 \x03(\fR\acolumns\"\xcd\x01\n" +
 	"\rClaimResponse\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\x06R\aclaimId\x12)\n" +
 	"\x04rows\x18\x02 \x03(\v2\x15.cutwater.NotifiedRowR\x04rows\x12.\n" +

@@ -716,7 +716,6 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.StartColumn = m.StartColumn.CloneVT()
 	r.PartitionIndex = m.PartitionIndex
 	r.PartitionCount = m.PartitionCount
-	r.MaxClusterVersion = m.MaxClusterVersion
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]*Cell, len(rhs))
 		for k, v := range rhs {
@@ -812,7 +811,6 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 	r.FreesSpace = m.FreesSpace
 	r.FirstStartTimestamp = m.FirstStartTimestamp
 	r.TransactionBytes = m.TransactionBytes
-	r.MaxClusterVersion = m.MaxClusterVersion
 	if rhs := m.PrimaryRow; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -964,7 +962,6 @@ func (m *ClaimRequest) CloneVT() *ClaimRequest {
 	r.Observer = m.Observer
 	r.MaxRowCount = m.MaxRowCount
 	r.Timestamp = m.Timestamp
-	r.MaxClusterVersion = m.MaxClusterVersion
 	if rhs := m.Columns; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -3177,9 +3174,6 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 	if this.ViewFloor != that.ViewFloor {
 		return false
 	}
-	if this.MaxClusterVersion != that.MaxClusterVersion {
-		return false
-	}
 	if this.SinceTimestamp != that.SinceTimestamp {
 		return false
 	}
@@ -3305,9 +3299,6 @@ func (this *PrewriteRequest) EqualVT(that *PrewriteRequest) bool {
 		}
 	}
 	if this.FirstStartTimestamp != that.FirstStartTimestamp {
-		return false
-	}
-	if this.MaxClusterVersion != that.MaxClusterVersion {
 		return false
 	}
 	if this.FreesSpace != that.FreesSpace {
@@ -3504,9 +3495,6 @@ func (this *ClaimRequest) EqualVT(that *ClaimRequest) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
-	}
-	if this.MaxClusterVersion != that.MaxClusterVersion {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -6376,11 +6364,6 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
-	if m.MaxClusterVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxClusterVersion))
-		i--
-		dAtA[i] = 0x58
-	}
 	if m.ViewFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ViewFloor))
 		i--
@@ -6639,13 +6622,6 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x80
-	}
-	if m.MaxClusterVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxClusterVersion))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x88
 	}
 	if m.FirstStartTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstStartTimestamp))
@@ -7032,11 +7008,6 @@ func (m *ClaimRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.MaxClusterVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxClusterVersion))
-		i--
-		dAtA[i] = 0x28
 	}
 	if len(m.Columns) > 0 {
 		for iNdEx := len(m.Columns) - 1; iNdEx >= 0; iNdEx-- {
@@ -9855,9 +9826,6 @@ func (m *ReadRequest) SizeVT() (n int) {
 	if m.ViewFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ViewFloor))
 	}
-	if m.MaxClusterVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxClusterVersion))
-	}
 	if m.SinceTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SinceTimestamp))
 	}
@@ -9964,9 +9932,6 @@ func (m *PrewriteRequest) SizeVT() (n int) {
 	}
 	if m.FirstStartTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstStartTimestamp))
-	}
-	if m.MaxClusterVersion != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxClusterVersion))
 	}
 	if m.FreesSpace {
 		n += 3
@@ -10118,9 +10083,6 @@ func (m *ClaimRequest) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.MaxClusterVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxClusterVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15071,25 +15033,6 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxClusterVersion", wireType)
-			}
-			m.MaxClusterVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MaxClusterVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SinceTimestamp", wireType)
@@ -15811,25 +15754,6 @@ func (m *PrewriteRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstStartTimestamp |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 17:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxClusterVersion", wireType)
-			}
-			m.MaxClusterVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MaxClusterVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -16778,25 +16702,6 @@ func (m *ClaimRequest) UnmarshalVT(dAtA []byte) error {
 			m.Columns = append(m.Columns, make([]byte, postIndex-iNdEx))
 			copy(m.Columns[len(m.Columns)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxClusterVersion", wireType)
-			}
-			m.MaxClusterVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MaxClusterVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25537,25 +25442,6 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxClusterVersion", wireType)
-			}
-			m.MaxClusterVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MaxClusterVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SinceTimestamp", wireType)
@@ -26262,25 +26148,6 @@ func (m *PrewriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstStartTimestamp |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 17:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxClusterVersion", wireType)
-			}
-			m.MaxClusterVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MaxClusterVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -27226,25 +27093,6 @@ func (m *ClaimRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Columns = append(m.Columns, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxClusterVersion", wireType)
-			}
-			m.MaxClusterVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MaxClusterVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -125,10 +125,9 @@ class Client:
     def _change_feed(self, path: str, parameters: Mapping[str, object]) -> Any:
         """Send a request with a call timestamp, so that a delayed copy of it undoes no later call."""
         while True:
-            # A gateway of v0.4.0 returns none.
-            call_timestamp = self._transport.fetch_json("GET", "feeds", {}).get("call_timestamp")
+            call_timestamp = self._transport.fetch_json("GET", "feeds", {})["call_timestamp"]
             try:
-                return self._transport.fetch_json("POST", path, parameters, headers={"Cutwater-Call-Timestamp": call_timestamp} if call_timestamp else None)
+                return self._transport.fetch_json("POST", path, parameters, headers={"Cutwater-Call-Timestamp": call_timestamp})
             except CutwaterError as error:
                 if error.code != "superseded":
                     raise

@@ -28,7 +28,7 @@ func (l lineage) mayExceedLogEnd(cutoff *pb.HistoryCutoff) bool {
 	// The two directories have separated before the first join that this one lacks, which may be that of an abandoned rebuild.
 	joins := cutoff.Joins[l.store.GetNodeId()].GetJoins()
 	missingIndex := slices.IndexFunc(joins, func(join *pb.RebuildJoin) bool { return !slices.ContainsFunc(l.joins, join.EqualVT) })
-	if missingIndex < 0 || l.dropsJoins {
+	if missingIndex < 0 {
 		return false
 	}
 	logEnd := l.logEnd

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/cutwater/cutwater/internal/protocol/migration"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -35,8 +34,6 @@ type lineage struct {
 	// logEnd is that of pb.HeartbeatRequest.
 	logEnd        uint64
 	fencedNodeIDs []uint64
-	// dropsJoins is set for a store of v0.4.0, so a missing join proves nothing.
-	dropsJoins bool
 	// isRejectedAtStart is set if the refusal was of a first heartbeat, which precedes the opening of the data.
 	isRejectedAtStart bool
 }
@@ -46,7 +43,6 @@ func newLineage(request *pb.HeartbeatRequest) lineage {
 		store: request.Store, generation: request.Barriers.GetFinishedRebuild().GetGeneration(),
 		supersededIDs:  request.Barriers.GetRebuildAttempts().GetSupersededGroupIds(),
 		timestampLimit: request.Barriers.GetTimestampLimit(), joins: request.Barriers.GetRebuildJoins(), logEnd: request.LogEnd,
-		dropsJoins: request.Usage.GetBuild().GetMaxClusterVersion() < migration.ClusterVersion8,
 	}
 }
 

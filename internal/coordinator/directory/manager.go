@@ -8,7 +8,6 @@ import (
 	"github.com/cutwater/cutwater/internal/coordinator/leadership"
 	"github.com/cutwater/cutwater/internal/coordinator/metadata"
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
-	"github.com/cutwater/cutwater/internal/protocol/migration"
 	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -59,10 +58,7 @@ func (m *Manager) CreateFirstShard() error {
 		return nil
 	}
 	shard := &pb.ShardDescriptor{Id: 1, End: rowcodec.MaxRow, Epoch: 1, Membership: pb.NewMembership(nodeIDs)}
-	command := &pb.CoordinatorCommand{FirstShard: shard}
-	if version := m.term.State.GetClusterVersion(); version >= migration.ClusterVersion8 {
-		// With a complete record in the commit registry, the replicas need not wait for all their peers.
-		shard.InitialClusterVersion, command.CompletesShardCommits = version, true
-	}
-	return m.term.Propose(command)
+	shard.InitialClusterVersion = m.term.State.GetClusterVersion()
+	// With a complete record in the commit registry, the replicas need not wait for all their peers.
+	return m.term.Propose(&pb.CoordinatorCommand{FirstShard: shard, CompletesShardCommits: true})
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
 	"github.com/cutwater/cutwater/internal/network/rpc"
-	"github.com/cutwater/cutwater/internal/protocol/migration"
 	"github.com/cutwater/cutwater/internal/protocol/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -81,7 +80,7 @@ func (t *Tracker) getPlacementState(store *pb.StoreRecord) placement.StoreState 
 // RunOutageCommits replicates the outages of the stores until the term ends.
 func (t *Tracker) RunOutageCommits() {
 	rpc.Repeat(t.term.Context, outageCommitInterval, func() {
-		if t.getInheritedOutages() == nil || t.term.State.GetClusterVersion() < migration.ClusterVersion8 {
+		if t.getInheritedOutages() == nil {
 			return
 		}
 		outages := &pb.StoreOutages{DurationsMs: map[uint64]int64{}}

@@ -3,7 +3,6 @@ package upgrade
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/cutwater/cutwater/internal/protocol/migration"
@@ -12,17 +11,6 @@ import (
 
 // maxNamedNodeCount bounds the nodes that an error names.
 const maxNamedNodeCount = 10
-
-// listOutdatedWorkers returns the workers of each observer that none of them may run at clusterVersion.
-func listOutdatedWorkers(workers []*pb.WorkerStatus, requirements migration.WorkerRequirements, clusterVersion uint32) []*pb.WorkerStatus {
-	hasUsableWorker := map[string]bool{}
-	for _, worker := range workers {
-		if !requirements.IsWorkerOutdated(worker.Observer, getMaxVersion(worker.Usage), clusterVersion) {
-			hasUsableWorker[worker.Observer] = true
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(workers), func(worker *pb.WorkerStatus) bool { return hasUsableWorker[worker.Observer] })
-}
 
 // SelectInitialVersion returns the version of a new cluster: the greatest that all coordinators support.
 func SelectInitialVersion(coordinators []*pb.CoordinatorStatus) uint32 {
@@ -34,10 +22,9 @@ func SelectInitialVersion(coordinators []*pb.CoordinatorStatus) uint32 {
 }
 
 // SelectFinalVersion returns the greatest version of the coordinators and the running stores. It
-// fails if one of them or a gateway lacks that version, or a coordinator is down, or if that version
-// would leave an observer without any of its workers. A store that is down is not waited for: it
-// exits at its return until it is upgraded.
-func SelectFinalVersion(cluster *pb.ClusterStatus, requirements migration.WorkerRequirements) (uint32, error) {
+// fails if one of them or a gateway lacks that version, or a coordinator is down. A store that is down
+// is not waited for: it exits at its return until it is upgraded.
+func SelectFinalVersion(cluster *pb.ClusterStatus) (uint32, error) {
 	type node struct {
 		name       string
 		maxVersion uint32
@@ -67,9 +54,6 @@ func SelectFinalVersion(cluster *pb.ClusterStatus, requirements migration.Worker
 		if n.maxVersion < version {
 			obstacles = append(obstacles, fmt.Sprintf("%s supports only version %d", n.name, n.maxVersion))
 		}
-	}
-	for _, worker := range listOutdatedWorkers(cluster.Workers, requirements, version) {
-		obstacles = append(obstacles, fmt.Sprintf("worker %s supports only version %d and would stop indexing (upgrade or add one worker)", worker.Name, getMaxVersion(worker.Usage)))
 	}
 	if len(obstacles) == 0 {
 		return version, nil

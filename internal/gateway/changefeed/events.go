@@ -44,11 +44,7 @@ func (e *eventEncoder) getHandlers() linkindex.ChangeHandlers {
 			return e.addEvent(append(export.AppendNumberField(line, `,"referring_domains":`, count.ReferringDomains), "}\n"...))
 		},
 		OnPage: func(page *crawl.Change) error {
-			appendLine := jsonl.AppendExportedLine
-			if !e.format.IsVersion8 {
-				appendLine = jsonl.AppendVersion7Line
-			}
-			return e.addEvent(appendRowEvent(e.buffer, api.EventPage, appendLine, page))
+			return e.addEvent(appendRowEvent(e.buffer, api.EventPage, jsonl.AppendExportedLine, page))
 		},
 	}
 }

@@ -25,8 +25,6 @@ var eventChunkPool = sync.Pool{New: func() any { return new([eventChunkCapacity]
 // Format selects the optional fields of events.
 type Format struct {
 	HasTotals bool
-	// IsVersion8 is the result of linkindex.Index.IsVersion8Snapshot. It affects only page events.
-	IsVersion8 bool
 }
 
 // WriteEvents encodes the parts of split in parallel, writes their lines to output in order, and

@@ -23,7 +23,7 @@ export function listProblems(overview) {
   return [
     unavailable && ["critical", `${formatCount(unavailable, "shard")} unavailable`, "Their rows cannot be read or written.", formatRoute("shards", { state: "unavailable" })],
     !overview.index && ["critical", "Freshness and backlog unknown", "They need an answer from every shard that holds pages.", formatRoute("shards", { order: "state" })],
-    overview.workers.length === 0 && !overview.leader_is_new && [overview.index?.backlog > 0 ? "critical" : "warning", overview.outdated_workers ? "Every worker needs an upgrade" : "No worker is running", "Pages are committed, but not indexed.", formatRoute("nodes", { role: "workers" })],
+    overview.workers.length === 0 && !overview.leader_is_new && [overview.index?.backlog > 0 ? "critical" : "warning", "No worker is running", "Pages are committed, but not indexed.", formatRoute("nodes", { role: "workers" })],
     quarantinedCount && ["warning", `${formatCount(quarantinedCount, "page")} quarantined`, "They hold the watermark back. Other pages are still indexed.", formatRoute("quarantine")],
     silentStores.length && ["warning", `${formatCount(silentStores.length, "store")} not responding`,
       `${describeStores(silentStores, (store) => store.state)} ${storeAdvice}`, formatRoute("nodes", { order: "state" })],

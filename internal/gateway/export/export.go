@@ -4,7 +4,6 @@ package export
 import (
 	"context"
 	"io"
-	"maps"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -58,37 +57,21 @@ func init() {
 	addFiles(api.FileInlinks, linkindex.InlinkScan, appendInlinkLine, newInlinkRecord)
 	addFiles(api.FileClusters, linkindex.ClusterScan, AppendClusterLine, newClusterRecord)
 	addFiles(api.FileDomains, linkindex.RankedDomainScan, appendDomainLine, newDomainRecord)
-	addPageFiles()
+	addFiles(api.FilePages, linkindex.PageScan, jsonl.AppendExportedLine, newPageRecord)
 	addFiles(api.FileLinkFeatures, linkindex.FeatureScan, AppendFeaturesLine, newFeaturesRecord)
 	addFiles(api.FileDomainLinks, linkindex.DomainLinkScan, AppendDomainLinkLine, newDomainLinkRecord)
 }
 
-// addPageFiles registers the files of pages, which have the fields of their snapshot's cluster version.
-func addPageFiles() {
-	version7Files := newFiles(api.FilePages, linkindex.PageScan, jsonl.AppendVersion7Line, newVersion7PageRecord)
-	for fileName, file := range newFiles(api.FilePages, linkindex.PageScan, jsonl.AppendExportedLine, newPageRecord) {
-		fileByName[fileName] = &File{file.GetRange, func(ctx context.Context, source Source, rows client.Range, output io.Writer) (int64, error) {
-			if isVersion8, err := source.Index.IsVersion8Snapshot(ctx, source.Snapshot); err != nil {
-				return 0, err
-			} else if !isVersion8 {
-				return version7Files[fileName].WriteRange(ctx, source, rows, output)
-			}
-			return file.WriteRange(ctx, source, rows, output)
-		}}
-	}
-}
-
 // addFiles registers the JSON Lines file fileName and its Parquet form.
 func addFiles[Row, Record any](fileName string, scan linkindex.BulkScan[Row], appendLine func([]byte, Row) []byte, newRecord func(Row) (Record, int)) {
-	maps.Copy(fileByName, newFiles(fileName, scan, appendLine, newRecord))
-}
-
-func newFiles[Row, Record any](fileName string, scan linkindex.BulkScan[Row], appendLine func([]byte, Row) []byte, newRecord func(Row) (Record, int)) map[string]*File {
-	files := map[string]*File{}
-	files[fileName] = &File{scan.GetRange, func(ctx context.Context, source Source, rows client.Range, output io.Writer) (int64, error) {
+	fileByName[fileName] = &File{scan.GetRange, func(
+		ctx context.Context, source Source, rows client.Range, output io.Writer,
+	) (int64, error) {
 		return encodeRows(ctx, source, scan, rows, func() rowEncoder[Row] { return &lineEncoder[Row]{output: output, appendLine: appendLine} })
 	}}
-	files[api.FormatParquet.GetFileName(fileName)] = &File{scan.GetRange, func(ctx context.Context, source Source, rows client.Range, output io.Writer) (int64, error) {
+	fileByName[api.FormatParquet.GetFileName(fileName)] = &File{scan.GetRange, func(
+		ctx context.Context, source Source, rows client.Range, output io.Writer,
+	) (int64, error) {
 		file := newParquetFile(output, source.Snapshot.Token(), newRecord)
 		rowCount, err := encodeRows(ctx, source, scan, rows, file.newEncoder)
 		if err != nil {
@@ -96,7 +79,6 @@ func newFiles[Row, Record any](fileName string, scan linkindex.BulkScan[Row], ap
 		}
 		return rowCount, file.writer.Close()
 	}}
-	return files
 }
 
 // encodeRows scans rows on up to scanParallelism goroutines, each with its own encoder,

@@ -151,8 +151,7 @@ func newDomainRecord(ranked linkindex.RankedDomain) (domainRecord, int) {
 	return domainRecord{ranked.Domain, ranked.Pages, ranked.Outlinks, ranked.Inlinks, ranked.ExternalInlinks, ranked.ReferringDomains}, len(ranked.Domain)
 }
 
-// version7PageRecord has the columns of v0.4.0.
-type version7PageRecord struct {
+type pageRecord struct {
 	URL string `parquet:"url"`
 	// FetchedAt is in microseconds, the finest unit that DuckDB and Spark have for an instant.
 	FetchedAt   int64        `parquet:"fetched_at,timestamp(microsecond)"`
@@ -172,10 +171,6 @@ type version7PageRecord struct {
 	RevokedThrough       *int64 `parquet:"revoked_through,optional,timestamp(microsecond)"`
 	RevokedRevision      int64  `parquet:"revoked_revision"`
 	RevertGeneration     int64  `parquet:"revert_generation"`
-}
-
-type pageRecord struct {
-	version7PageRecord
 
 	// Each remainder is the exact time minus that of its column.
 	FetchedAtRemainder      int64 `parquet:"fetched_at_remainder_ns"`
@@ -197,33 +192,24 @@ func computeRemainder(exact time.Time, unixMicroseconds int64) int64 {
 }
 
 func newPageRecord(page *crawl.Change) (pageRecord, int) {
-	columns, stringBytes := newVersion7PageRecord(page)
-	record := pageRecord{version7PageRecord: columns, ErasedDigest: page.ErasedDigest, FetchedAtRemainder: computeRemainder(page.FetchedAt, columns.FetchedAt)}
-	if record.LastSeenAt != nil {
-		record.LastSeenAtRemainder = computeRemainder(page.LastSeenAt, *record.LastSeenAt)
-	}
-	if record.RevokedThrough != nil {
-		record.RevokedThroughRemainder = computeRemainder(page.Revocation.FetchedAt, *record.RevokedThrough)
-	}
-	if !page.NotModifiedRevokedBefore.IsZero() {
-		record.NotModifiedRevokedBefore = new(page.NotModifiedRevokedBefore.UnixMicro())
-	}
-	return record, stringBytes
-}
-
-func newVersion7PageRecord(page *crawl.Change) (version7PageRecord, int) {
-	record := version7PageRecord{
+	record := pageRecord{
 		URL: page.URL, FetchedAt: page.FetchedAt.UnixMicro(), Deleted: page.Kind == crawl.KindDeleted, RedirectTo: page.RedirectTo,
 		ContentHash: page.ContentHash, Links: make([]linkRecord, len(page.Links)), Truncated: page.Truncated,
 		DeclaredCanonicalURL: page.DeclaredCanonicalURL, Noindex: page.Noindex, Metadata: page.Metadata, OmitsLinks: page.OmitsLinks,
-		Revision: page.Revision, DeletionReason: page.GetDeletionReasonName(),
+		Revision: page.Revision, DeletionReason: page.GetDeletionReasonName(), ErasedDigest: page.ErasedDigest,
+	}
+	record.FetchedAtRemainder = computeRemainder(page.FetchedAt, record.FetchedAt)
+	if !page.NotModifiedRevokedBefore.IsZero() {
+		record.NotModifiedRevokedBefore = new(page.NotModifiedRevokedBefore.UnixMicro())
 	}
 	if !page.LastSeenAt.IsZero() {
 		record.LastSeenAt = new(page.LastSeenAt.UnixMicro())
+		record.LastSeenAtRemainder = computeRemainder(page.LastSeenAt, *record.LastSeenAt)
 	}
 	if revocation := page.Revocation; !revocation.IsZero() {
 		// It is rounded up, so that the revoked version loses also without the remainder.
 		record.RevokedThrough = new(revocation.FetchedAt.Add(time.Microsecond - 1).UnixMicro())
+		record.RevokedThroughRemainder = computeRemainder(revocation.FetchedAt, *record.RevokedThrough)
 		record.RevokedRevision, record.RevertGeneration = revocation.Revision, revocation.Generation
 	}
 	stringBytes := len(page.URL) + len(page.RedirectTo) + len(page.ContentHash) + len(page.DeclaredCanonicalURL) + len(page.Metadata)

@@ -46,9 +46,7 @@ func TestParquetRowKeepsExactRankOfPage(t *testing.T) {
 			require.Equal(t, page, parseParquetRow(t, &page))
 			// A tool may drop the remainder. The column alone must not follow a page of the same fetch.
 			record, _ := newPageRecord(&page)
-			version7Record, _ := newVersion7PageRecord(&page)
 			require.Equal(t, fetchTime.UnixMicro(), record.FetchedAt)
-			require.Equal(t, fetchTime.UnixMicro(), version7Record.FetchedAt)
 		})
 	}
 }

@@ -172,7 +172,6 @@ func (j *Job) PinSnapshots(ctx context.Context, progress Progress) (release func
 	if err != nil {
 		return nil, err
 	}
-	// The coordinators refuse the purpose "a revert", which a gateway of v0.4.0 sends.
 	return oldest.Pin(client.WithPinPurpose(ctx, "a revert job"))
 }
 

@@ -9,9 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cutwater/cutwater/internal/api"
 	"github.com/cutwater/cutwater/internal/jobs/location"
-	"github.com/cutwater/cutwater/internal/protocol/migration"
 )
 
 // A chain is a full backup and the increments that follow it. It reads as the full backup
@@ -56,11 +54,6 @@ func newReader(chain []member) *Reader {
 	manifest := *last.Manifest
 	if len(chain) > 1 {
 		manifest.Base = BaseReference{}
-		// The command and a gateway of v0.4.0 together add an unmarked increment to a marked base.
-		if marked := api.FormatBackupSchemaVersion(migration.ClusterVersion8); manifest.SchemaVersion == api.FormatBackupSchemaVersion(migration.FirstClusterVersion) &&
-			slices.ContainsFunc(chain, func(m member) bool { return m.SchemaVersion == marked }) {
-			manifest.SchemaVersion = marked
-		}
 		manifest.Files = append(slices.DeleteFunc(slices.Clone(last.Files), File.hasRows), planMergedFiles(chain)...)
 	}
 	return &Reader{Manifest: &manifest, chain: chain}

@@ -52,7 +52,7 @@ type Manifest struct {
 	PinRetentionMilliseconds int64 `json:"pin_retention_ms,omitempty"`
 	// PinCandidate is the snapshot of this backup or of an earlier one, to which the pin can advance later.
 	PinCandidate PinCandidate `json:"pin_candidate,omitzero"`
-	// SchemaVersion is a result of api.FormatBackupSchemaVersion.
+	// SchemaVersion is the api.BackupSchemaVersion of the release that wrote the backup.
 	SchemaVersion string         `json:"schema_version"`
 	Observers     []api.Observer `json:"observers"`
 	Files         []File         `json:"files"`
@@ -91,10 +91,6 @@ type BaseReference struct {
 
 // IsIncrement reports whether the row files have only the changes since Base.
 func (m *Manifest) IsIncrement() bool { return m.Base.ID != "" }
-
-// NeedsClusterVersion8 reports whether the backup may have cells that v0.4.0 misreads.
-// It is false for one that the command of v0.4.0 wrote, which the gateway recognizes by SchemaVersion.
-func (m *Manifest) NeedsClusterVersion8() bool { return m.RecordsIncrements }
 
 // File is the chunks of one range of rows.
 type File struct {

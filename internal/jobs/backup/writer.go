@@ -149,10 +149,7 @@ func (e *fileEncoder) Read(buffer []byte) (int, error) {
 // Finish makes the backup complete and durable, and returns manifest with its format version and
 // files. Every WriteFile must have succeeded.
 func (w *Writer) Finish(ctx context.Context, manifest Manifest) (*Manifest, error) {
-	manifest.FormatVersion = migration.FirstClusterBackupVersion
-	if manifest.NeedsClusterVersion8() {
-		manifest.FormatVersion = migration.BackupVersion
-	}
+	manifest.FormatVersion = migration.BackupVersion
 	manifest.Files = slices.SortedFunc(maps.Values(w.files), func(first, second File) int { return strings.Compare(first.Name, second.Name) })
 	sizeByName, err := listFileSizes(ctx, w.directory)
 	if err != nil {

@@ -37,7 +37,6 @@ type cluster struct {
 	heldPatterns []string
 	transcript   []string
 	nonce        uint64
-	canSealLog   bool
 }
 
 type event struct {
@@ -93,7 +92,7 @@ func (c *cluster) startNode(nodeID uint64, bounds *recovery.Bounds) {
 	n := &testNode{log: &evictingLog{Log: stored}, prober: probe.NewProber(probe.Config{HeartbeatTicks: heartbeatTicks, ActiveTicks: electionTicks, ProbesAllFollowers: true})}
 	n.Replica, err = New(Config{
 		ID: id, NodeID: nodeID, Membership: pb.NewMembership([]uint64{1, 2, 3}), Tail: NewTail(EntryChecksum{Position: initial}), Log: n.log, Bounds: bounds,
-		CampaignsImmediately: nodeID == 1, HasRegistry: true, HasProtobufCommands: true, Prober: n.prober, CanSealLog: func() bool { return c.canSealLog },
+		CampaignsImmediately: nodeID == 1, HasRegistry: true, HasProtobufCommands: true, Prober: n.prober,
 		OnReady: func() {}, IsLost: func(uint64) bool { return false }, NewNonce: func() uint64 { c.nonce++; return c.nonce }, ResolveAddress: func(uint64) string { return "" },
 		Logger: slog.New(slog.DiscardHandler), RaftLogger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})

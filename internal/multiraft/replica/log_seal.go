@@ -28,7 +28,7 @@ const (
 func (e *election) advanceSealTimer(l *leader) {
 	record := e.candidacy.record
 	if l.isServing || l.gate.isRegistering || l.gate.registered.Term == l.term ||
-		!record.CanSeal() || e.isAwaitingSealedApply(l) || e.config.CanSealLog == nil || !e.config.CanSealLog() {
+		!record.CanSeal() || e.isAwaitingSealedApply(l) {
 		return
 	}
 	if l.uncommittedTicks++; l.uncommittedTicks < sealDelayTicks<<min(e.sealCount, maxSealDoublings) {

@@ -28,9 +28,8 @@ func (c *cluster) advanceTicks(tickCount int, droppedPatterns []string, nodeIDs 
 
 // startStalledCluster registers entry 3 without replica 3, and then lets replica 2 succeed replica 1.
 // Replica 2 has the unregistered entry 4, and replica 1 also has entry 5.
-func startStalledCluster(t *testing.T, canSealLog bool) (c *cluster, transcript []string) {
+func startStalledCluster(t *testing.T) (c *cluster, transcript []string) {
 	c = startCluster(t)
-	c.canSealLog = canSealLog
 	for _, patterns := range [][]string{{"->3"}, {"->3", "2->1"}, {"->3", "->2"}} {
 		c.holdEvents(patterns...)
 		c.proposeCommand("command")
@@ -47,7 +46,7 @@ func (c *cluster) confirmSuccessor() []string {
 }
 
 func TestLeaderConfirmsReadsWithoutCommitAfterSeal(t *testing.T) {
-	c, transcript := startStalledCluster(t, true)
+	c, transcript := startStalledCluster(t)
 	require.Contains(t, transcript, "2 serves term 5 without a commit")
 	require.EqualValues(t, 4, c.record.SealedTerm)
 	require.EqualValues(t, 3, c.nodes[2].appliedIndex)
@@ -61,7 +60,7 @@ func TestLeaderConfirmsReadsWithoutCommitAfterSeal(t *testing.T) {
 }
 
 func TestReplicaDiscardsSealedEntriesBeforeItLeads(t *testing.T) {
-	c, _ := startStalledCluster(t, true)
+	c, _ := startStalledCluster(t)
 	c.advanceTicks(20*electionTicks, []string{"2->", "->2"}, 1, 3)
 	require.Greater(t, c.record.Term, uint64(5))
 	for _, nodeID := range []uint64{1, 3} {
@@ -71,14 +70,7 @@ func TestReplicaDiscardsSealedEntriesBeforeItLeads(t *testing.T) {
 }
 
 func TestLeaderWithoutCommitConfirmsNoReadOnceRegistryLosesSeal(t *testing.T) {
-	c, _ := startStalledCluster(t, true)
+	c, _ := startStalledCluster(t)
 	c.record = &pb.ShardCommit{ShardId: 1}
 	require.Contains(t, c.confirmSuccessor(), "confirmation: "+ErrNotLeader.Error())
-}
-
-func TestLogIsNotSealedBeforeAllNodesSupportIt(t *testing.T) {
-	c, _ := startStalledCluster(t, false)
-	require.Zero(t, c.record.SealedTerm)
-	require.True(t, c.nodes[2].GetProgress().IsLeader)
-	require.NotContains(t, c.confirmSuccessor(), "confirmation: ok")
 }

@@ -66,8 +66,6 @@ type Config struct {
 	OnReady func()
 	// IsSlow, if not nil, reports whether the other followers of a failed leader should campaign first.
 	IsSlow func() bool
-	// CanSealLog, if not nil, reports whether the registry and all replicas know pb.ShardCommit.SealedTerm.
-	CanSealLog func() bool
 	// IsLost, CheckLostWrites and NewNonce are as in recovery.Config. No nonce is zero.
 	IsLost          func(nodeID uint64) bool
 	CheckLostWrites func() error

@@ -15,7 +15,7 @@ import (
 type Protocol struct{ Version, MinPeerVersion uint16 }
 
 // CurrentProtocol is the protocol of this release.
-var CurrentProtocol = Protocol{Version: 6, MinPeerVersion: 6}
+var CurrentProtocol = Protocol{Version: 7, MinPeerVersion: 7}
 
 // greetingMagic is a whole line, so that an HTTP server at a mistaken address answers it.
 var greetingMagic = [9]byte([]byte("cutwater\n"))

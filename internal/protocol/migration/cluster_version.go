@@ -6,16 +6,15 @@ import "fmt"
 // as each version up to its own, and "upgrade finalize" raises the version of a cluster. It is also
 // the format version of each data directory, so a release refuses those that have reached a later one.
 const (
-	// FirstClusterVersion is that of a cluster or shard that has recorded none.
-	FirstClusterVersion = 7
-	// ClusterVersion8 gates the formats and messages that v0.4.0 does not know.
-	ClusterVersion8 = 8
+	// MinClusterVersion is the lowest version as which this release behaves. A node raises an earlier data
+	// directory to it at its start, so the upgrade from an earlier version stops the whole cluster.
+	MinClusterVersion = 9
 	// MaxClusterVersion is the greatest that this release supports.
 	MaxClusterVersion = DirectoryVersion
 )
 
 // ResolveClusterVersion returns the version for which a stored or reported one stands.
-func ResolveClusterVersion(version uint32) uint32 { return max(version, FirstClusterVersion) }
+func ResolveClusterVersion(version uint32) uint32 { return max(version, MinClusterVersion) }
 
 // CheckClusterVersion fails if this release does not support version.
 func CheckClusterVersion(version uint32) error {

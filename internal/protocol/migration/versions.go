@@ -3,10 +3,10 @@
 package migration
 
 // The versions of everything in a data directory that this release writes and reads. Each version
-// includes the earlier ones, so an upgrade rewrites only the version. From FirstClusterVersion on,
+// includes the earlier ones, so an upgrade rewrites only the version. From MinClusterVersion on,
 // they are cluster versions.
 const (
-	DirectoryVersion    = 8
+	DirectoryVersion    = 9
 	MinDirectoryVersion = 3
 )
 
@@ -16,6 +16,4 @@ const (
 const (
 	BackupVersion    = 5
 	MinBackupVersion = 1
-	// FirstClusterBackupVersion is that of a backup of FirstClusterVersion, which v0.4.0 must read.
-	FirstClusterBackupVersion = 4
 )

@@ -10,7 +10,6 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/network/routing"
 	"github.com/cutwater/cutwater/internal/network/rpc"
-	"github.com/cutwater/cutwater/internal/protocol/migration"
 	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
 	"github.com/cutwater/cutwater/internal/protocol/timing"
 	"github.com/cutwater/cutwater/internal/storage/patch"
@@ -52,7 +51,7 @@ func (c *Client) ClaimRows(ctx context.Context, storeID StoreID, subscription cl
 
 // requestClaim calls keepCells for each row that comes with cells.
 func (c *Client) requestClaim(ctx context.Context, storeID StoreID, subscription client.Subscription, request *pb.ClaimRequest, keepCells func(row string, cells []*pb.Cell, rowCount int)) (*Claim, error) {
-	request.Observer, request.MaxClusterVersion = subscription.Observer, migration.MaxClusterVersion
+	request.Observer = subscription.Observer
 	response, err := c.router.CallStore(ctx, uint64(storeID), &pb.Request{Body: &pb.Request_Claim{Claim: request}})
 	if err != nil || len(response.Claim.GetRows()) == 0 {
 		return nil, c.internals.ConvertError(err)

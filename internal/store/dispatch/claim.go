@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/base/queue"
-	"github.com/cutwater/cutwater/internal/network/rpc"
 	"github.com/cutwater/cutwater/internal/protocol/timing"
 	"github.com/cutwater/cutwater/internal/store/events"
 	"github.com/cutwater/cutwater/internal/store/leader"
@@ -20,14 +19,6 @@ import (
 
 // ClaimRows waits for a batch until the call's deadline.
 func (d *Dispatcher) ClaimRows(c leader.Call, request *pb.ClaimRequest) *pb.ClaimResponse {
-	// A worker keeps its assignment while it reaches no coordinator.
-	if d.Leaders.IsWorkerOutdated(request.Observer, request.MaxClusterVersion) {
-		if request.Timestamp == 0 {
-			// The worker repeats such a request without a delay.
-			_ = rpc.Sleep(c.Context, time.Until(c.Deadline))
-		}
-		return nil
-	}
 	if request.Timestamp != 0 {
 		return d.claimRowsWithCells(c, request)
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/network/rpc"
-	"github.com/cutwater/cutwater/internal/protocol/migration"
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -24,9 +23,7 @@ func (i *Importer) ProposeRestoreStep(l *leader.Leader, step *pb.RestoreState) e
 	}
 	// The step may become the shard's state.
 	if step = step.CloneVT(); step != nil {
-		if step.TimelineId = nil; l.Replica.GetState().ClusterVersion < migration.ClusterVersion8 {
-			step.CandidateKey = 0
-		}
+		step.TimelineId = nil
 	}
 	if step.GetPhase() == pb.RestoreState_FINISHED && l.Replica.GetState().Restore.GetPhase() == pb.RestoreState_IMPORTING {
 		// No further files are proposed meanwhile.

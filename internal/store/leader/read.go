@@ -24,9 +24,6 @@ const (
 
 // ServeRead serves an admitted get or scan.
 func (l *Leader) ServeRead(c Call, request *pb.ReadRequest) (*pb.ReadResponse, error) {
-	if err := l.set.checkReadRestrictions(c, request); err != nil {
-		return nil, err
-	}
 	// readWithSum may set the timestamp of request.
 	needsViewFloor := isViewStart(request)
 	response, err := l.readWithSum(c, request)

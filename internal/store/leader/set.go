@@ -9,7 +9,6 @@ import (
 
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/network/routing"
-	"github.com/cutwater/cutwater/internal/protocol/migration"
 	"github.com/cutwater/cutwater/internal/storage/mvcc"
 	"github.com/cutwater/cutwater/internal/store/admission"
 	"github.com/cutwater/cutwater/internal/store/commit"
@@ -38,10 +37,6 @@ type Config struct {
 	Logger    *slog.Logger
 	// ConfirmAll is the method of multiraft.Host.
 	ConfirmAll func([]multiraft.Confirmation)
-	// GetClusterVersion returns the greatest that the store has learned from a shard or a coordinator.
-	GetClusterVersion  func() uint32
-	WorkerRequirements migration.WorkerRequirements
-	ReadRestrictions   []migration.ReadRestriction
 }
 
 // Set finds the leaders of one store, and runs the periodic work that they share.

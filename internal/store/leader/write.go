@@ -20,9 +20,6 @@ func (l *Leader) ServeWrite(c Call) {
 		c.AdmittedRestore, err = l.AdmitCall(c)
 	}
 	if err == nil {
-		err = l.set.checkWorkerVersion(c.GetPrewrite())
-	}
-	if err == nil {
 		operation, err = l.restrictToTimeline(c, operation)
 	}
 	if err != nil {

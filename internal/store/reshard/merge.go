@@ -6,7 +6,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cutwater/cutwater/internal/protocol/migration"
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -86,7 +85,7 @@ func (r *Resharder) freezeRight(l *leader.Leader, intent *pb.MergeIntent) (times
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil || l.Replica.GetState().ClusterVersion < migration.ClusterVersion8 {
+	if err := group.Wait(); err != nil {
 		return 0, err
 	}
 	return r.Router.AllocateTimestamp(ctx)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
-	"github.com/cutwater/cutwater/internal/protocol/migration"
 	"github.com/cutwater/cutwater/internal/storage/lsm"
 	"github.com/cutwater/cutwater/internal/store/storage"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -34,7 +33,7 @@ func (r *Receiver) installSnapshot(id raftlog.ID, checkpoint *pb.Checkpoint, run
 	if previous.GetId() != shard.Id || bytes.Compare(previous.End, shard.End) <= 0 {
 		return r.Target.InstallSnapshot(id, checkpoint, runs)
 	}
-	retained, err := r.Engine.RetainFiles(shard.Id, slices.Clone(shard.End), previous.End, r.GetClusterVersion() >= migration.ClusterVersion8)
+	retained, err := r.Engine.RetainFiles(shard.Id, slices.Clone(shard.End), previous.End)
 	if err != nil {
 		return r.Engine.CheckError(err)
 	}

@@ -39,8 +39,6 @@ type Config struct {
 	Engine *storage.Engine
 	Target Target
 	Peers  *shipping.Client
-	// GetClusterVersion is that method of node.Node.
-	GetClusterVersion func() uint32
 }
 
 // Receiver receives the snapshots of one store.

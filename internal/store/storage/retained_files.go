@@ -13,22 +13,17 @@ import (
 type RetainedFiles struct {
 	Start, End []byte
 
-	// recordID is zero if the files do not outlive the process.
 	recordID uint64
 	files    []*table.File
 }
 
-// RetainFiles keeps the stored files of shardID until ReleaseFiles, through restarts too if isDurable is set.
-// That needs migration.ClusterVersion8: v0.4.0 would ignore the record, and reuse its file numbers.
-func (e *Engine) RetainFiles(shardID uint64, start, end []byte, isDurable bool) (*RetainedFiles, error) {
+// RetainFiles keeps the stored files of shardID until ReleaseFiles, through restarts too.
+func (e *Engine) RetainFiles(shardID uint64, start, end []byte) (*RetainedFiles, error) {
 	runs := e.Catalog.RetainRuns(shardID)
 	defer runs.Release()
 	retained, list := &RetainedFiles{Start: start, End: end}, &pb.RunList{}
 	for _, file := range runs.ListRuns().DescribeFiles() {
 		retained.files, list.Files = append(retained.files, e.Directory.RetainFile(file.Number)), append(list.Files, EncodeFile(file))
-	}
-	if !isDurable {
-		return retained, nil
 	}
 	retained.recordID = nonce.New() | stagedImportFlag
 	edit, state := &CatalogEdit{}, &pb.ShardState{Shard: &pb.ShardDescriptor{Start: start, End: end}}
@@ -39,11 +34,9 @@ func (e *Engine) RetainFiles(shardID uint64, start, end []byte, isDurable bool) 
 
 // ReleaseFiles removes the record before the files, so that it never names another file with the same number.
 func (e *Engine) ReleaseFiles(retained *RetainedFiles) error {
-	if retained.recordID != 0 {
-		removal := raftlog.Update{ID: getRecordID(retained.recordID, recordRetainedFiles), Remove: true}
-		if err := e.Catalog.Commit(&CatalogEdit{updates: []raftlog.Update{removal}}); err != nil {
-			return err
-		}
+	removal := raftlog.Update{ID: getRecordID(retained.recordID, recordRetainedFiles), Remove: true}
+	if err := e.Catalog.Commit(&CatalogEdit{updates: []raftlog.Update{removal}}); err != nil {
+		return err
 	}
 	for _, f := range retained.files {
 		f.Release()

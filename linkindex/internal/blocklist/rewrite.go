@@ -23,7 +23,7 @@ func (c *Cache) ApplyBlocks(ctx context.Context, transaction client.ReadWriter, 
 	if err != nil {
 		return 0, err
 	}
-	rewriter := pageRewriter{Matcher: c.newBlockMatcher(list.enforced), omitsDigests: !schema.IsVersion8(c.cluster)}
+	rewriter := pageRewriter{Matcher: c.newBlockMatcher(list.enforced)}
 	for pair := range slices.Chunk(cells, 2) {
 		source := pair[0]
 		if !source.Exists || (rewriter.IsEmpty() && !schema.IsRewritten(source)) {
@@ -48,8 +48,6 @@ func (c *Cache) ApplyBlocks(ctx context.Context, transaction client.ReadWriter, 
 type pageRewriter struct {
 	Matcher
 	page schema.PageDecoder
-	// omitsDigests is set below cluster version 8.
-	omitsDigests bool
 }
 
 // rewritePage returns the form of a version under the blocks. It is idempotent.
@@ -66,9 +64,6 @@ func (r *pageRewriter) rewritePage(version client.Cell) ([]byte, error) {
 		tombstone, err := schema.BuildBlockTombstone(url, version.Value)
 		if err != nil {
 			return nil, err
-		}
-		if r.omitsDigests {
-			tombstone.ErasedDigest = ""
 		}
 		return schema.EncodePage(tombstone), nil
 	}

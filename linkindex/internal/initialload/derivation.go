@@ -81,7 +81,7 @@ func (l *Load) fillBatch(ctx context.Context, b *batch, rows client.Range) (resu
 }
 
 // finishCell writes the winner of the current cell. If that is what a block has left of a reverted
-// page, the complete version among the losers replaces it, unless v0.4.0 may repeat the batch.
+// page, the complete version among the losers replaces it, if the load began at cluster version 8 or later.
 func (l *Load) finishCell(ctx context.Context, b *batch) error {
 	if b.isVersion8 && b.loserBytes > 0 && schema.MayPassRevocationOn(b.winner.Value) {
 		search := schema.ErasedVersionSearch{URL: schema.GetRowURL(b.winner.Row), Winner: b.winner.Value}
@@ -162,7 +162,7 @@ func (b *batch) isFull() bool { return b.byteCount+b.deriver.CountBytes() >= max
 
 func (b *batch) compareCandidate(candidate client.Cell) error {
 	url := schema.GetRowURL(candidate.Row)
-	order, err := schema.CompareEncodedPages(url, candidate.Value, b.winner.Value, b.isVersion8)
+	order, err := schema.CompareEncodedPages(url, candidate.Value, b.winner.Value)
 	if err != nil {
 		return fmt.Errorf("compare the versions of page %s: %w", url, err)
 	}

@@ -94,8 +94,8 @@ func (l *Load) GetTargetID() string {
 	return l.options.BackupID + string(l.admin.GetImportTimelineID())
 }
 
-// IsVersion8 reports whether the load began at cluster version 8 or later. Otherwise v0.4.0 may derive
-// any of its batches, also after the upgrade is finalized.
+// IsVersion8 reports whether the load began at cluster version 8 or later. A repeated batch must
+// follow the rules of its first attempt, which may have preceded the upgrade.
 func (l *Load) IsVersion8(ctx context.Context) (bool, error) {
 	return l.admin.HasKeyedCandidates(ctx, l.options)
 }

@@ -143,7 +143,7 @@ func (s *ErasedVersionSearch) AddLoser(loser []byte) (bool, error) {
 		return false, err
 	}
 	if s.Result != nil {
-		if order, err := CompareEncodedPages(s.URL, inherited, s.Result, true); order <= 0 {
+		if order, err := CompareEncodedPages(s.URL, inherited, s.Result); order <= 0 {
 			return false, err
 		}
 	}

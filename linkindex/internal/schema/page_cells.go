@@ -60,9 +60,8 @@ func DecodePageCell(cell client.Cell) (*crawl.Change, error) {
 }
 
 // CompareEncodedPages is crawl.CompareVersions on two encodings of the page url.
-// It decodes links only for different versions with the same fetch time. Unless isVersion8 is set,
-// crawl.DeletionGone wins the tie against crawl.DeletionNonHTML, as in v0.4.0.
-func CompareEncodedPages(url string, a, b []byte, isVersion8 bool) (int, error) {
+// It decodes links only for different versions with the same fetch time.
+func CompareEncodedPages(url string, a, b []byte) (int, error) {
 	timeA, errA := DecodeFetchTime(a)
 	timeB, errB := DecodeFetchTime(b)
 	if err := cmp.Or(errA, errB); err != nil {
@@ -78,10 +77,6 @@ func CompareEncodedPages(url string, a, b []byte, isVersion8 bool) (int, error) 
 	changeB, errB := DecodeOriginalPage(url, b)
 	if err := cmp.Or(errA, errB); err != nil {
 		return 0, err
-	}
-	reasonA, reasonB := changeA.DeletionReason, changeB.DeletionReason
-	if !isVersion8 && min(reasonA, reasonB) == crawl.DeletionNonHTML && max(reasonA, reasonB) == crawl.DeletionGone && changeA.Kind == changeB.Kind {
-		changeA.DeletionReason, changeB.DeletionReason = reasonB, reasonA
 	}
 	return crawl.CompareVersions(changeA, changeB), nil
 }

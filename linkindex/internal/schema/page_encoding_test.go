@@ -119,7 +119,7 @@ func TestCompareEncodedPagesAgreesWithCompareVersions(t *testing.T) {
 		if rapid.Bool().Draw(t, "hasSameFetchTime") {
 			b.FetchedAt = a.FetchedAt
 		}
-		order, err := CompareEncodedPages(pageURL, EncodePage(a), EncodePage(b), true)
+		order, err := CompareEncodedPages(pageURL, EncodePage(a), EncodePage(b))
 		require.NoError(t, err)
 		require.Equal(t, cmp.Compare(crawl.CompareVersions(a, b), 0), cmp.Compare(order, 0))
 	})

@@ -53,13 +53,4 @@ func IsRedirectViewComplete(ctx context.Context, reader client.Reader) (bool, er
 
 // ReferrerPartitionKey exists from the snapshot on at which the change feed has the referring domains of a
 // domain in the partition of its other fields.
-// Exports and feeds have the page fields and domain rows of cluster version 8 from the same snapshot on.
 var ReferrerPartitionKey = client.Key{Table: MetadataTable, Row: "referrer_partition", Column: ValueColumn}
-
-// clusterVersion8 is the first cluster version that "upgrade finalize" refuses with a running gateway of v0.4.0.
-const clusterVersion8 = 8
-
-// IsVersion8 reports whether cluster has learned that clusterVersion8 is finalized.
-func IsVersion8(cluster *client.Client) bool {
-	return cluster.GetClusterVersion() >= clusterVersion8
-}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
@@ -74,18 +75,20 @@ func (v *Verification) readAtWatermark(ctx context.Context, keys []client.Key) (
 	return cells, err
 }
 
-// winsOver reports whether source is a valid version that wins over indexed, at either cluster version.
+// winsOver reports whether source is a valid version that wins over indexed.
 func winsOver(source, indexed client.Cell) bool {
-	return winsAtClusterVersion(source, indexed, true) || winsAtClusterVersion(source, indexed, false)
-}
-
-func winsAtClusterVersion(source, indexed client.Cell, isVersion8 bool) bool {
 	sourceChange, err := schema.DecodePageCell(source)
 	if err != nil || !indexed.Exists {
 		return err == nil
 	}
-	order, err := schema.CompareEncodedPages(sourceChange.URL, source.Value, indexed.Value, isVersion8)
-	return err == nil && order > 0
+	order, err := schema.CompareEncodedPages(sourceChange.URL, source.Value, indexed.Value)
+	if err != nil || order >= 0 {
+		return err == nil && order > 0
+	}
+	// v0.4.0 resolved this tie in the other direction, and may have left the page pending.
+	indexedChange, err := schema.DecodePageCell(indexed)
+	return err == nil && crawl.CompareRanks(sourceChange, indexedChange) == 0 &&
+		sourceChange.DeletionReason == crawl.DeletionGone && indexedChange.DeletionReason == crawl.DeletionNonHTML
 }
 
 // isRewriteOf reports whether blocks may have turned source, a valid version, into indexed.

@@ -7,12 +7,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/network/rpc"
-	"github.com/cutwater/cutwater/internal/protocol/migration"
 	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
 	"github.com/cutwater/cutwater/internal/storage/diskspace"
 	"github.com/cutwater/cutwater/observer"
@@ -335,28 +333,6 @@ func readAroundUncommittedWrite(f *fixture.Fixture) (responseWhileFull, response
 		return err
 	})
 	return responseWhileFull, responseAfterOutage, valueAfterOutage
-}
-
-// Before cluster version 8 the log is not sealed, so the stopped leader commits its write later.
-// A new leader that served the read before an entry of its term has a quorum would be wrong.
-func TestReadBesideFullFollowerDoesNotMissWriteThatStoppedLeaderCommitsLater(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := fixture.Start(t, clustertest.Options{CoordinatorCount: 3}, grpc.WithChainUnaryInterceptor(func(
-			ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
-		) error {
-			err := invoke(ctx, method, request, response, connection, options...)
-			if identity, _ := response.(*pb.IdentifyResponse); identity.GetUsage().GetBuild() != nil {
-				identity.Usage.Build.MaxClusterVersion = migration.FirstClusterVersion
-			}
-			return err
-		}))
-		responseWhileFull, responseAfterOutage, valueAfterOutage := readAroundUncommittedWrite(f)
-		require.Equal(t, "version1", valueAfterOutage)
-		require.Contains(t, string(pb.MustMarshal(responseAfterOutage)), "version1")
-		if responseWhileFull != nil {
-			require.Contains(t, string(pb.MustMarshal(responseWhileFull)), "version1")
-		}
-	})
 }
 
 // Failure: the read waits for the full follower, or the stopped leader later commits a write that the read has missed.

@@ -111,20 +111,6 @@ func TestRebuildRefusesCopiesOfDifferentAges(t *testing.T) {
 // Failure: the copy elects itself, and the rebuild ends with its unsplit shard.
 func TestRebuildDoesNotEndWithUnsplitLeader(t *testing.T) { checkRebuildWithUnsplitLeader(t) }
 
-// The copy precedes the shard's activation of the cluster version, as during "upgrade finalize".
-// Failure: it activates the version during the rebuild, and so reaches the epoch of the split.
-func TestVersionActivationDoesNotHideLostSplit(t *testing.T) {
-	checkRebuildWithUnsplitLeader(t, grpc.WithChainUnaryInterceptor(func(
-		ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
-	) error {
-		err := invoke(ctx, method, request, response, connection, options...)
-		if heartbeat, _ := response.(*pb.HeartbeatResponse); heartbeat.GetFirstShard() != nil {
-			heartbeat.FirstShard.InitialClusterVersion = 0
-		}
-		return err
-	}))
-}
-
 func TestFirstShardBeginsAtClusterVersion(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{StoreCount: 1})
