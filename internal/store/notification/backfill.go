@@ -52,10 +52,7 @@ func (s *Queues) measureBackfillCapacity(column *pb.ObservedColumn, targetCount 
 		return 0
 	}
 	// These rows are blocked by the cluster, and those of a further step would be too.
-	waitingCount := len(q.blocked)
-	for row := range q.blocked {
-		waitingCount -= min(row.blockage.failureCount, 1)
-	}
+	waitingCount := q.blocked.Len() - q.failedCount
 	if q.backfillStep.isComplete() && waitingCount <= targetCount/2 {
 		return targetCount
 	}
@@ -66,7 +63,7 @@ func (s *Queues) measureBackfillCapacity(column *pb.ObservedColumn, targetCount 
 	if s.Spills.GetByObserver()[column.Observer] != nil && s.hasReloadCapacity(q) {
 		return targetCount
 	}
-	queuedCount := len(q.rows) - len(q.blocked) + waitingCount
+	queuedCount := q.unblockedCount + waitingCount
 	if queuedCount > targetCount/2 {
 		return 0
 	}
@@ -78,7 +75,7 @@ func (s *Queues) measureBackfillCapacity(column *pb.ObservedColumn, targetCount 
 func (s *Queues) isBackfillAtLimit(q *queue) bool {
 	weight := q.weight
 	if q.backfillStep.isComplete() {
-		weight = q.measureBlocked().weight + q.backfilledKeyBytes + q.backfilledCount*notificationOverhead
+		weight = q.blockedSize.weight + q.backfilledKeyBytes + q.backfilledCount*notificationOverhead
 	}
 	return len(q.rows)+s.getBackfillStepRows() > (blockedBacklogFactor-1)*s.maxBacklog || q.keyBytes > blockedBacklogFactor/2*s.getKeyBytesLimit() || weight > s.maxWeight/2
 }

@@ -136,7 +136,10 @@ func (m *backfillModel) buildWrittenQueues() (written *Queues, redundantWeight i
 			written.Add([]mvcc.Notification{{Observer: testObserver, Row: []byte(row.key), Timestamp: timestamp}}, m.now)
 		}
 		q := written.byObserver[testObserver]
-		q.setBlocked(q.rows[row.key], row.blockage != nil)
+		copied := q.rows[row.key]
+		q.countRow(copied, -1)
+		copied.blockage = row.blockage
+		q.countRow(copied, 1)
 	}
 	return written, redundantWeight
 }

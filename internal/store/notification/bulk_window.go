@@ -19,16 +19,14 @@ type Backlog struct {
 	MaxAge time.Duration
 }
 
-// MeasureBacklog visits each notified row of observer.
-func (s *Queues) MeasureBacklog(observer string, now time.Time) (backlog Backlog) {
-	if q := s.byObserver[observer]; q != nil {
-		for _, row := range q.rows {
-			if !row.isQuarantined() && !row.isBackfilled {
-				backlog.RowCount, backlog.MaxAge = backlog.RowCount+1, max(backlog.MaxAge, now.Sub(row.queuedAt))
-			}
-		}
+// MeasureBacklog returns that of observer.
+func (s *Queues) MeasureBacklog(observer string, now time.Time) Backlog {
+	q := s.byObserver[observer]
+	if q == nil || q.pendingCount == 0 {
+		return Backlog{}
 	}
-	return backlog
+	offset, _, _ := q.pendingCountByQueueTime.Min()
+	return Backlog{RowCount: q.pendingCount, MaxAge: now.Sub(q.baseTime) - offset}
 }
 
 // BulkWindow is the backlog of one observer in one shard up to which bulk writes are

@@ -36,7 +36,7 @@ func (r *notifiedRow) listRedundant() []uint64 {
 	if len(r.timestamps) <= 2 {
 		return nil
 	}
-	redundant := slices.Sorted(slices.Values(r.timestamps))[1 : len(r.timestamps)-1]
+	redundant := slices.Clone(r.timestamps[1 : len(r.timestamps)-1])
 	if r.blockage == nil {
 		return redundant
 	}

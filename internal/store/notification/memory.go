@@ -34,7 +34,7 @@ func (s *Queues) AddThrottlingRows(rowCounts map[string]int64) (unthrottledRowCo
 		if q == nil {
 			continue
 		}
-		if rowCount := int64(len(q.rows) - len(q.blocked) - q.backfilledCount); column.ThrottlesWrites {
+		if rowCount := int64(q.unblockedCount - q.backfilledCount); column.ThrottlesWrites {
 			rowCounts[column.Observer] += rowCount
 		} else {
 			unthrottledRowCount += rowCount
@@ -93,11 +93,8 @@ func (r *notifiedRow) getWeight(notificationCount int) int {
 	return notificationCount * (len(r.key) + notificationOverhead)
 }
 
-func (q *queue) measureBlocked() (size queueSize) {
-	for row := range q.blocked {
-		size.count, size.weight = size.count+len(row.timestamps), size.weight+row.getWeight(len(row.timestamps))
-	}
-	return size
+func (q *queue) getUnblockedSize() queueSize {
+	return queueSize{q.notificationCount - q.blockedSize.count, q.weight - q.blockedSize.weight}
 }
 
 // measureUnclaimed returns the size of the rows that wait for a worker, and are not blocked.
@@ -112,8 +109,7 @@ func (q *queue) measureUnclaimed() (size queueSize) {
 // most two notifications: it cannot be spilled, and one that is written often always has those of
 // one run's duration, which would otherwise prevent every reload and backfill step.
 func (q *queue) measureRunnable() queueSize {
-	blocked := q.measureBlocked()
-	size := queueSize{q.notificationCount - blocked.count, q.weight - blocked.weight}
+	size := q.getUnblockedSize()
 	for c, rows := range q.claimed {
 		for _, row := range rows {
 			if redundantCount := len(row.timestamps) - 2; redundantCount > 0 && row.claim == c && row.blockage == nil {

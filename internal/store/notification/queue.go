@@ -26,27 +26,17 @@ const (
 // queue orders a shard's notified rows for one observer.
 type queue struct {
 	rows map[string]*notifiedRow
-	// notificationCount counts the timestamps of all rows.
-	notificationCount int
-	// weight is that of all notifications, and redundantWeight that of those beyond two in a row.
-	weight, redundantWeight int
-	// keyBytes is the size of the keys of all rows, and blockedKeyBytes that of the blocked ones.
-	keyBytes, blockedKeyBytes int
+	totals
+	// minKey and maxKey bound the keys of rows.
+	minKey, maxKey string
 	// backfillTimestamp is at or above the first notification of each row of the observer's backfill, or zero.
 	backfillTimestamp uint64
-	// backfilledCount and backfilledKeyBytes measure the rows with isBackfilled that are not blocked.
-	backfilledCount, backfilledKeyBytes int
-	// maxActiveBackfilled bounds those of them that are ready or claimed. The others are in deferred,
-	// so that a written row does not wait for all that have accumulated during failures.
+	// maxActiveBackfilled bounds the rows with isBackfilled that are ready or claimed. The others are in
+	// deferred, so that a written row does not wait for all that have accumulated during failures.
 	maxActiveBackfilled int
 	deferred            []*notifiedRow
-	// blockedBackfilledCount and blockedBackfilledKeyBytes measure the blocked rows with isBackfilled.
-	blockedBackfilledCount, blockedBackfilledKeyBytes int
-	// backfilledWeight is that of up to maxStepNotifications notifications of each row with isBackfilled.
-	backfilledWeight int
 	// ready, deferred and due may still have rows that have left rows.
 	ready   []*notifiedRow
-	blocked map[*notifiedRow]struct{}
 	claimed map[*Claim][]*notifiedRow
 	// due has blocked rows to retry. They get claims of their own, one at a time,
 	// so that they do not hold up other rows.
@@ -60,7 +50,8 @@ type queue struct {
 }
 
 func newQueue(wakeUp func()) *queue {
-	return &queue{rows: map[string]*notifiedRow{}, blocked: map[*notifiedRow]struct{}{}, claimed: map[*Claim][]*notifiedRow{}, wakeUp: wakeUp}
+	return &queue{rows: map[string]*notifiedRow{}, totals: newTotals(), claimed: map[*Claim][]*notifiedRow{},
+		wakeUp: wakeUp}
 }
 
 // findRow returns nil if q is nil or lacks the row.
@@ -91,28 +82,37 @@ func (q *queue) listRows(start, end []byte) iter.Seq[*notifiedRow] {
 	}
 }
 
+// getTotals returns those of the rows in [start, end). It visits them only if the range divides the queue.
+func (q *queue) getTotals(start, end []byte) *totals {
+	if q != nil && string(start) <= q.minKey && q.maxKey < string(end) {
+		return &q.totals
+	}
+	partial := newTotals()
+	for row := range q.listRows(start, end) {
+		partial.countRow(row, 1)
+	}
+	return &partial
+}
+
 func (q *queue) add(notification mvcc.Notification, now time.Time) {
 	row := q.findRow(notification.Row)
 	isNew := row == nil
 	if isNew {
-		row = &notifiedRow{key: string(notification.Row)}
-		q.rows[row.key], q.keyBytes = row, q.keyBytes+len(row.key)
+		row = &notifiedRow{key: string(notification.Row), queuedAt: now}
+		q.rows[row.key] = row
+		q.minKey, q.maxKey = min(cmp.Or(q.minKey, row.key), row.key), max(q.maxKey, row.key)
 	}
-	if notification.Timestamp <= q.backfillTimestamp {
-		q.setBackfilled(row, true)
+	q.countRow(row, -1)
+	index, _ := slices.BinarySearch(row.timestamps, notification.Timestamp)
+	row.timestamps = slices.Insert(row.timestamps, index, notification.Timestamp)
+	row.isBackfilled = row.isBackfilled || notification.Timestamp <= q.backfillTimestamp
+	if b := row.blockage; b != nil && b.failureCount > 0 {
+		// The observer may succeed on the new version.
+		*b = blockage{cause: b.cause, failedVersionCount: b.failedVersionCount + 1, failedThrough: b.failedThrough}
 	}
+	q.countRow(row, 1)
 	if isNew {
 		q.enqueue(row, now)
-	}
-	q.countBackfilled(row, -1)
-	if row.timestamps = append(row.timestamps, notification.Timestamp); len(row.timestamps) > 2 {
-		q.redundantWeight += row.getWeight(1)
-	}
-	q.countBackfilled(row, 1)
-	q.notificationCount, q.weight = q.notificationCount+1, q.weight+row.getWeight(1)
-	if row.blockage != nil && row.blockage.failureCount > 0 {
-		// The observer may succeed on the new version.
-		*row.blockage = blockage{cause: row.blockage.cause, failedVersionCount: row.blockage.failedVersionCount + 1, failedThrough: row.blockage.failedThrough}
 	}
 }
 
@@ -134,7 +134,11 @@ func (q *queue) activateDeferred(now time.Time) {
 }
 
 func (q *queue) appendReady(row *notifiedRow, now time.Time) {
-	row.queuedAt = now
+	if !row.queuedAt.Equal(now) {
+		q.countRow(row, -1)
+		row.queuedAt = now
+		q.countRow(row, 1)
+	}
 	q.ready = append(q.ready, row)
 	q.wakeUp()
 }
@@ -144,58 +148,17 @@ func (q *queue) remove(row *notifiedRow, timestamps []uint64) {
 	if !slices.IsSorted(timestamps) {
 		timestamps = slices.Sorted(slices.Values(timestamps))
 	}
-	previousCount := len(row.timestamps)
-	q.countBackfilled(row, -1)
+	q.countRow(row, -1)
 	row.timestamps = slices.DeleteFunc(row.timestamps, func(timestamp uint64) bool {
 		_, isRemoved := slices.BinarySearch(timestamps, timestamp)
 		return isRemoved
 	})
-	q.countBackfilled(row, 1)
-	removedCount := previousCount - len(row.timestamps)
-	q.notificationCount, q.weight = q.notificationCount-removedCount, q.weight-row.getWeight(removedCount)
-	q.redundantWeight -= row.getWeight(min(removedCount, max(previousCount-2, 0)))
-	if row.isBackfilled && (len(row.timestamps) == 0 || slices.Min(row.timestamps) > q.backfillTimestamp) {
-		q.setBackfilled(row, false)
-	}
+	row.isBackfilled = row.isBackfilled && len(row.timestamps) > 0 && row.timestamps[0] <= q.backfillTimestamp
+	q.countRow(row, 1)
 	if len(row.timestamps) == 0 {
-		if q.rows[row.key] != nil {
-			q.keyBytes -= len(row.key)
-		}
 		delete(q.rows, row.key)
-		q.setBlocked(row, false)
 		row.leaveStep()
 		row.claim = nil
-	}
-}
-
-func (q *queue) setBlocked(row *notifiedRow, isBlocked bool) {
-	q.countBackfilled(row, -1)
-	if _, wasBlocked := q.blocked[row]; isBlocked && !wasBlocked {
-		q.blocked[row], q.blockedKeyBytes = struct{}{}, q.blockedKeyBytes+len(row.key)
-	} else if !isBlocked && wasBlocked {
-		delete(q.blocked, row)
-		q.blockedKeyBytes -= len(row.key)
-	}
-	q.countBackfilled(row, 1)
-}
-
-func (q *queue) setBackfilled(row *notifiedRow, isBackfilled bool) {
-	q.countBackfilled(row, -1)
-	row.isBackfilled = isBackfilled
-	q.countBackfilled(row, 1)
-}
-
-// countBackfilled adds row to the counters of the rows with isBackfilled if it is one, or with a
-// sign of -1 subtracts it.
-func (q *queue) countBackfilled(row *notifiedRow, sign int) {
-	if !row.isBackfilled {
-		return
-	}
-	q.backfilledWeight += sign * row.getWeight(min(len(row.timestamps), maxStepNotifications))
-	if _, isBlocked := q.blocked[row]; isBlocked {
-		q.blockedBackfilledCount, q.blockedBackfilledKeyBytes = q.blockedBackfilledCount+sign, q.blockedBackfilledKeyBytes+sign*len(row.key)
-	} else {
-		q.backfilledCount, q.backfilledKeyBytes = q.backfilledCount+sign, q.backfilledKeyBytes+sign*len(row.key)
 	}
 }
 
@@ -205,13 +168,14 @@ func (q *queue) take(list []*notifiedRow, c *Claim, minTimestamp, maxTimestamp u
 	count := 0
 	for ; count < len(list) && len(c.rows) < c.maxRowCount && c.byteCount < maxClaimBytes; count++ {
 		if row := list[count]; len(row.timestamps) > 0 {
-			if slices.Min(row.timestamps) > maxTimestamp {
+			if row.timestamps[0] > maxTimestamp {
 				break
 			}
 			q.assign(row, c)
-			row.claimedThrough = slices.Max(row.timestamps)
+			row.claimedThrough = row.getNewestTimestamp()
 			row.isClaimComplete, c.byteCount = true, c.byteCount+len(row.key)+maxRowResultBytes
-			c.rows = append(c.rows, &pb.NotifiedRow{Row: []byte(row.key), Timestamp: max(slices.Max(row.timestamps), minTimestamp)})
+			timestamp := max(row.claimedThrough, minTimestamp)
+			c.rows = append(c.rows, &pb.NotifiedRow{Row: []byte(row.key), Timestamp: timestamp})
 		}
 	}
 	if count > 0 {
@@ -229,20 +193,21 @@ func (q *queue) assign(row *notifiedRow, c *Claim) {
 func (q *queue) release(row *notifiedRow, result *pb.NotifiedRow, now time.Time) {
 	// A backfill's row stays in its step until the step's notifications are cleared. Otherwise each
 	// incomplete run would add a step to a queue that may be unable to spill.
-	if row.step != &q.backfillStep || result.Cause != "" || slices.Min(row.timestamps) > row.stepTimestamp {
+	if row.step != &q.backfillStep || result.Cause != "" || row.timestamps[0] > row.stepTimestamp {
 		row.leaveStep()
 	}
 	row.claim = nil
+	q.countRow(row, -1)
 	if result.Cause == "" {
-		row.partialProgress = max(row.partialProgress, result.PartialProgressTimestamp)
-		q.setBlocked(row, false)
-		row.blockage = nil
-		q.enqueue(row, now)
-		return
+		row.partialProgress, row.blockage = max(row.partialProgress, result.PartialProgressTimestamp), nil
+	} else {
+		row.blockage = cmp.Or(row.blockage, &blockage{})
+		row.blockage.recordFailure(result, row.claimedThrough, now)
 	}
-	row.blockage = cmp.Or(row.blockage, &blockage{})
-	q.setBlocked(row, true)
-	row.blockage.recordFailure(result, row.claimedThrough, now)
+	q.countRow(row, 1)
+	if row.blockage == nil {
+		q.enqueue(row, now)
+	}
 }
 
 func (q *queue) expire(now time.Time) {
@@ -266,8 +231,11 @@ func (q *queue) expire(now time.Time) {
 	}
 	q.retryClaim = nil
 	if len(q.due) == 0 {
-		for row := range q.blocked {
-			if row.claim == nil && !now.Before(row.blockage.retryAt) {
+		for row := range q.blocked.Scan {
+			if now.Before(row.blockage.retryAt) {
+				break
+			}
+			if row.claim == nil {
 				q.due = append(q.due, row)
 			}
 		}

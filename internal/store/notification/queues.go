@@ -13,19 +13,14 @@
 package notification
 
 import (
-	"cmp"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/protocol/registration"
 	"github.com/cutwater/cutwater/internal/storage/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
-
-// maxReportedBlocked bounds the blocked rows that one shard's progress names.
-const maxReportedBlocked = 20
 
 // Queues is a leader's view of one shard's notifications: a queue for each observer, and
 // the registrations and spills as of the same log index. It is not safe for concurrent use.
@@ -88,14 +83,15 @@ func (s *Queues) RemoveObserver(observer string) {
 func (s *Queues) IsFull(observer string) bool {
 	q := s.byObserver[observer]
 	return q != nil && (s.hasFullBacklog(q) || s.mustYieldToReload(observer, q) || q.weight-q.backfilledWeight >= s.maxWeight ||
-		len(q.blocked)-q.blockedBackfilledCount >= blockedBacklogFactor*s.maxBacklog ||
+		q.blocked.Len()-q.blockedBackfilledCount >= blockedBacklogFactor*s.maxBacklog ||
 		q.blockedKeyBytes-q.blockedBackfilledKeyBytes >= blockedBacklogFactor*s.getKeyBytesLimit())
 }
 
 // mustYieldToReload reports whether new rows would overtake the spilled ones of q. Rows that fail may
 // stay spilled for good, so beside those, writers stop only at half of the count up to which hasReloadCapacity holds.
 func (s *Queues) mustYieldToReload(observer string, q *queue) bool {
-	return s.Spills.GetByObserver()[observer] != nil && (len(q.blocked) == 0 || len(q.rows)-len(q.blocked)-q.backfilledCount > s.maxBacklog/reloadDivisor/2)
+	return s.Spills.GetByObserver()[observer] != nil &&
+		(q.blocked.Len() == 0 || q.unblockedCount-q.backfilledCount > s.maxBacklog/reloadDivisor/2)
 }
 
 // HasFailedRow reports whether observer has failed on the latest version of row. A write of that
@@ -108,7 +104,7 @@ func (s *Queues) HasFailedRow(observer string, row []byte) bool {
 // hasFullBacklog ignores blocked rows, and those of a backfill, which measureBackfillCapacity
 // bounds. The keys of up to maxBackfillRows rows never fill a backlog.
 func (s *Queues) hasFullBacklog(q *queue) bool {
-	rowCount := len(q.rows) - len(q.blocked) - q.backfilledCount
+	rowCount := q.unblockedCount - q.backfilledCount
 	return rowCount >= s.maxBacklog || (rowCount > maxBackfillRows && q.keyBytes-q.blockedKeyBytes-q.backfilledKeyBytes >= s.getKeyBytesLimit())
 }
 
@@ -121,9 +117,10 @@ func (s *Queues) getKeyBytesLimit() int {
 // lies elsewhere, such as with the observer of a column that this one writes.
 func (s *Queues) DescribeBacklog(observer string) string {
 	if q := s.byObserver[observer]; q != nil && !s.hasFullBacklog(q) {
-		for row := range q.blocked {
+		for row := range q.blocked.Scan {
 			if !row.isBackfilled {
-				return fmt.Sprintf("observer %q is blocked on %d rows, one of them by: %s", observer, len(q.blocked), row.blockage.cause)
+				return fmt.Sprintf("observer %q is blocked on %d rows, one of them by: %s",
+					observer, q.blocked.Len(), row.blockage.cause)
 			}
 		}
 		if q.weight >= s.maxWeight {
@@ -183,11 +180,7 @@ func (s *Queues) GetProgress(column *pb.ObservedColumn, start, end []byte, stabl
 		response.ProcessedTimestamp, response.IsSpilled = min(stableTimestamp, oldest-1), true
 	}
 	response.ProcessedExceptQuarantined = response.ProcessedTimestamp
-	for row := range s.byObserver[column.GetObserver()].listRows(start, end) {
-		row.addToProgress(response)
-	}
-	slices.SortFunc(response.BlockedRows, func(first, second *pb.BlockedRow) int { return cmp.Compare(first.Timestamp, second.Timestamp) })
-	response.BlockedRows = response.BlockedRows[:min(len(response.BlockedRows), maxReportedBlocked)]
+	s.byObserver[column.GetObserver()].getTotals(start, end).addToProgress(response)
 	// A backfill's notifications stand for changes of any age.
 	isListing, backfillTimestamp := len(column.GetBackfillRow()) > 0, column.GetBackfillTimestamp()
 	if isListing || response.ProcessedTimestamp < backfillTimestamp {

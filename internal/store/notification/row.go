@@ -1,7 +1,6 @@
 package notification
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -21,7 +20,8 @@ const (
 
 // notifiedRow mirrors the notifications in memory of one row for one observer.
 type notifiedRow struct {
-	key        string
+	key string
+	// timestamps is sorted. It is empty once the row has left its queue.
 	timestamps []uint64
 	// partialProgress is a timestamp up to which incomplete runs have processed the row's changes. They
 	// clear no notification, since the oldest may stand for later ones that a spill has omitted.
@@ -69,16 +69,12 @@ func (r *notifiedRow) isQuarantined() bool {
 }
 
 // findUntriedTimestamp returns pb.BlockedRow.UntriedTimestamp.
-func (r *notifiedRow) findUntriedTimestamp() (oldest uint64) {
-	if r.blockage.failureCount >= quarantineFailureCount {
+func (r *notifiedRow) findUntriedTimestamp() uint64 {
+	index, _ := slices.BinarySearch(r.timestamps, r.blockage.failedThrough+1)
+	if r.blockage.failureCount >= quarantineFailureCount || index == len(r.timestamps) {
 		return 0
 	}
-	for _, timestamp := range r.timestamps {
-		if timestamp > r.blockage.failedThrough {
-			oldest = min(cmp.Or(oldest, timestamp), timestamp)
-		}
-	}
-	return oldest
+	return r.timestamps[index]
 }
 
 func (r *notifiedRow) isHeldBy(claimID uint64) bool { return r.claim != nil && r.claim.id == claimID }
@@ -92,31 +88,17 @@ func (r *notifiedRow) listProcessed(claimID, processedThrough, fence uint64) []u
 	}
 	// A spill and a backup keep only a row's oldest and newest notification. A run that started
 	// between the two must not clear the oldest, which holds the watermark below those omitted.
-	if isComplete := r.isHeldBy(claimID) && r.isClaimComplete; !isComplete && processedThrough < slices.Max(r.timestamps) {
+	isComplete := r.isHeldBy(claimID) && r.isClaimComplete
+	if !isComplete && processedThrough < r.getNewestTimestamp() {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(r.timestamps), func(timestamp uint64) bool { return timestamp > processedThrough })
 }
 
-func (r *notifiedRow) addToProgress(response *pb.ProgressResponse) {
-	oldest, isQuarantined := max(slices.Min(r.timestamps), r.partialProgress+1), r.isQuarantined()
-	response.ProcessedTimestamp = min(response.ProcessedTimestamp, oldest-1)
-	if isQuarantined {
-		response.QuarantinedCount++
-		// A version that no run has seen may be a correction.
-		if untried := r.findUntriedTimestamp(); untried != 0 {
-			response.ProcessedExceptQuarantined = min(response.ProcessedExceptQuarantined, max(untried, oldest)-1)
-		}
-	} else {
-		response.ProcessedExceptQuarantined = min(response.ProcessedExceptQuarantined, oldest-1)
-	}
-	if r.blockage == nil {
-		response.Backlog++
-		return
-	}
-	response.BlockedCount++
-	response.BlockedRows = append(response.BlockedRows, &pb.BlockedRow{Row: []byte(r.key), Cause: r.blockage.cause, Timestamp: oldest, IsQuarantined: isQuarantined, UntriedTimestamp: r.findUntriedTimestamp()})
-}
+// getOldestTimestamp returns that of the oldest change that is not processed.
+func (r *notifiedRow) getOldestTimestamp() uint64 { return max(r.timestamps[0], r.partialProgress+1) }
+
+func (r *notifiedRow) getNewestTimestamp() uint64 { return r.timestamps[len(r.timestamps)-1] }
 
 func (r *notifiedRow) describeState() (state, cause string) {
 	switch {

@@ -53,7 +53,7 @@ func (s *Queues) PlanSpills() (steps []SpillStep) {
 				delete(s.isLimitBypassed, observer)
 			}
 			if s.isBackfillStoppedByFailures(column, q) {
-				blockedLimit = q.measureBlocked().getHalf()
+				blockedLimit = q.blockedSize.getHalf()
 			} else if s.Spills.GetByObserver()[observer] == nil && (!s.isLimitBypassed[observer] || q.weight <= s.getThrottlingWeightLimit()) {
 				continue
 			}
@@ -104,11 +104,13 @@ func (s *Queues) selectExcess(observer string, q *queue, readyLimit, blockedLimi
 		// A reload follows this spill, and needs the other half.
 		unclaimedLimit = readyLimit.getHalf()
 	}
-	if q.measureUnreserved().exceedsLimit(readyLimit) || q.measureUnclaimed().exceedsLimit(unclaimedLimit) {
+	// The first test spares a queue that is within its limits the visit of its rows.
+	if q.getUnblockedSize().exceedsLimit(unclaimedLimit) &&
+		(q.measureUnreserved().exceedsLimit(readyLimit) || q.measureUnclaimed().exceedsLimit(unclaimedLimit)) {
 		selectRows(q.ready, q.measureRunnable(), readyLimit)
 	}
-	if blocked := q.measureBlocked(); blocked.exceedsLimit(blockedLimit) {
-		selectRows(slices.Collect(maps.Keys(q.blocked)), blocked, blockedLimit)
+	if q.blockedSize.exceedsLimit(blockedLimit) {
+		selectRows(q.blocked.Items(), q.blockedSize, blockedLimit)
 	}
 	slices.SortFunc(selected, func(first, second *pb.SpilledRow) int { return bytes.Compare(first.Row, second.Row) })
 	return selected
