@@ -59,7 +59,7 @@ func (f *Forecast) NewReader(fallback client.Reader) client.Reader {
 	return &forecastReader{Reader: fallback, forecast: f}
 }
 
-// forecastReader sends no batch, since the coordinators ignore the forecast of a cluster that has a load.
+// forecastReader samples the keys of a batch instead of sending it.
 type forecastReader struct {
 	client.Reader
 	mutex    sync.Mutex
@@ -87,8 +87,8 @@ func (r *forecastReader) BatchSum(_ context.Context, keys []client.Key) (counter
 	return counters, nil
 }
 
-// Send has the coordinators split and place the shards for the sampled rows, unless the cluster is in
-// use. It does not wait for that. An empty forecast only reads the status.
+// Send has the coordinators split and place the shards for the sampled rows, unless the cluster has
+// data. It does not wait for that. An empty forecast only reads the status.
 func (f *Forecast) Send(ctx context.Context) (ForecastStatus, error) {
 	status, err := routing.CallCoordinator(ctx, f.client.router, pb.CoordinatorClient.ForecastRows, &pb.RowForecast{LoadRows: f.loadRows.rows, ByteRows: f.byteRows.rows})
 	return ForecastStatus{int(status.GetStoreCount()), status.GetIsInProgress()}, f.client.internals.ConvertError(err)

@@ -3,12 +3,15 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/api"
 	"github.com/cutwater/cutwater/internal/jobs/loader"
@@ -32,6 +35,20 @@ func TestPresplitCutsTheLargeTablesAndStoresNoPage(t *testing.T) {
 		return len(ranges)
 	}
 	initialCount := countShards("pg")
+	// Starting processes read as much as this, and the cluster is still empty.
+	reader, keys := target.cluster.NewClient(), make([]client.Key, 1000)
+	for index := range keys {
+		keys[index] = client.Key{Table: "settings", Row: fmt.Sprint(index), Column: "value"}
+	}
+	require.Eventually(t, func() bool {
+		_, readErr := reader.Update(t.Context(), func(transaction client.ReadWriter) error {
+			_, err := transaction.BatchGet(t.Context(), keys)
+			return err
+		})
+		status, err := admin.New(reader).GetStatus(t.Context())
+		isLoaded := func(shard admin.ShardStatus) bool { return shard.RowsPerSecond > 20_000 }
+		return readErr == nil && err == nil && slices.ContainsFunc(status.Shards, isLoaded)
+	}, conditionTimeout, time.Millisecond)
 
 	require.NoError(t, loader.Presplit(t.Context(), gateway, files.ReadSample))
 	for _, table := range []string{"pg", "ln"} {

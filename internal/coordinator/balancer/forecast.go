@@ -12,11 +12,9 @@ import (
 )
 
 const (
-	// A cluster with more than these in all its shards has better samples than a forecast.
+	// A cluster with more than maxForecastBytes in all its shards has better samples than a forecast.
+	// Its load does not count: that of starting processes can exceed any limit, and predicts nothing.
 	maxForecastBytes = 64 << 20
-	maxForecastLoad  = 10_000
-	// The polls of idle workers grow with the cluster, up to maxIdleStoreLoad for each store.
-	maxIdleStoreLoad = 500
 	// A forecast expires after forecastLifetime if the shards do not settle. Until then, those of
 	// the other partitions of a load are ignored.
 	forecastLifetime = time.Minute
@@ -48,15 +46,14 @@ func (b *Balancer) AddForecast(forecast *pb.RowForecast) *pb.ForecastStatus {
 	return &pb.ForecastStatus{IsInProgress: true}
 }
 
-// countStoresForForecast returns zero if the cluster is in use, or if every store has every row.
+// countStoresForForecast returns zero if the cluster has data, or if every store has every row.
 func (b *Balancer) countStoresForForecast() int {
 	var byteCount int64
-	var load float64
 	for _, status := range b.stores.ListShardStatuses(nil, math.MaxInt) {
-		byteCount, load = byteCount+status.Report.ByteCount, load+status.Report.Load
+		byteCount += status.Report.ByteCount
 	}
 	live := slices.DeleteFunc(b.stores.ListPlacementStores(), func(store placement.Store) bool { return store.State != placement.StoreLive })
-	if byteCount > maxForecastBytes || load > max(maxForecastLoad, maxIdleStoreLoad*float64(len(live))) || len(live) <= b.replicaCount {
+	if byteCount > maxForecastBytes || len(live) <= b.replicaCount {
 		return 0
 	}
 	return len(live)
