@@ -89,7 +89,10 @@ func (l *leader) startQueuedReads() {
 func (l *leader) requestProbedReads(callbacks ...func(error)) {
 	l.probedReads = append(l.probedReads, probedReads{confirmedReads: confirmedReads{callbacks: callbacks}, hasRecord: !l.config.HasRegistry})
 	l.probe.RequestConfirmation()
-	l.confirmWithRegistry()
+	// A check of the quorum alone has no callback that awaits the registry.
+	if len(callbacks) > 0 {
+		l.confirmWithRegistry()
+	}
 }
 
 // confirmProbedReads notes the quorum of all confirmations so far, unless readIndex is zero.

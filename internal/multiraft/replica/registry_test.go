@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -139,4 +142,12 @@ func TestReplicaOnOldDiskIgnoresCandidateWithoutRegisteredEntry(t *testing.T) {
 	}
 	c.requireTranscript(`
 		3->2 MsgPreVote term=3`)
+}
+
+func TestQuorumCheckSendsNoRegistryRead(t *testing.T) {
+	c := startCluster(t)
+	c.nodes[1].ConfirmQuorum(leaderTerm, c.recordResult("quorum"))
+	transcript := strings.Join(c.runEvents(), "\n")
+	require.Contains(t, transcript, "quorum: ok")
+	require.NotContains(t, transcript, "registry")
 }
