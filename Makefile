@@ -170,7 +170,7 @@ lint-scripts: $(LINT_VENV)/installed $(OXLINT)/node_modules ## Lint all Python, 
 	$(LINT_VENV)/bin/shellcheck --exclude SC1090,SC1091 .ci/run $$(git ls-files '*.sh')
 
 check-types: $(LINT_VENV)/installed $(CLIENTS_VENV)/installed ## Run mypy on the Python code that is not a test.
-	for paths in examples/kafka examples/scrapy 'bench/*.py' bench/peers; do \
+	for paths in examples/kafka examples/scrapy 'bench/*.py bench/cluster/*.py' bench/peers; do \
 		$(LINT_VENV)/bin/mypy --cache-dir /dev/null --python-executable $(CLIENTS_VENV)/bin/python --disallow-untyped-defs $$paths || exit 1; \
 	done
 

@@ -59,12 +59,17 @@ def read_process_counters(process: dict[str, Any]) -> dict[str, float]:
     return counters | {name: float(value) for name, _, value in (line.rpartition(" ") for line in lines if line.startswith("cutwater_"))}
 
 
+def read_cpu_states() -> dict[str, float]:
+    """Return the seconds that all cores of this machine have spent in each state."""
+    ticks = Path("/proc/stat").read_text().split()[1 : 1 + len(CPU_STATES)]
+    return {state: int(count) / TICKS_PER_SECOND for state, count in zip(CPU_STATES, ticks, strict=True)}
+
+
 def collect_samples(processes: list[dict[str, Any]], stop_event: threading.Event) -> list[Sample]:
     samples = []
     with ThreadPoolExecutor(len(processes)) as executor:
         while not stop_event.wait(SAMPLE_SECONDS):
-            ticks = Path("/proc/stat").read_text().split()[1 : 1 + len(CPU_STATES)]
-            sample = Sample(time.time(), {"machine": {state: int(count) / TICKS_PER_SECOND for state, count in zip(CPU_STATES, ticks, strict=True)}})
+            sample = Sample(time.time(), {"machine": read_cpu_states()})
             sample.counters.update(zip((process["name"] for process in processes), executor.map(read_process_counters, processes), strict=True))
             samples.append(sample)
     return samples

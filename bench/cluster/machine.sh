@@ -9,7 +9,8 @@ Usage:
       Starts nodes in the background, and restarts each 0.5 s after it exits.
       ROLE is coordinator, store, worker or gateway. HOST is this machine's name, at
       which the others reach port 7401 (coordinator), 7404 and up (stores) and 7400
-      (gateway). Profiles are on 127.0.0.1, 1000 ports higher. COORDINATOR_FLAGS,
+      (gateway). Profiles are on 127.0.0.1, 1000 ports higher, and from 8500 for
+      workers. A store's failure domain is ZONE, or else HOST. COORDINATOR_FLAGS,
       STORE_FLAGS, WORKER_FLAGS and GATEWAY_FLAGS hold further flags. TLS_DIRECTORY is
       an output directory of "cutwater cert"; without it the nodes get --insecure.
   machine.sh signal DIRECTORY SIGNAL ROLE [COUNT]
@@ -17,8 +18,10 @@ Usage:
   machine.sh evict DIRECTORY [SECONDS]
       Starts a process that drops the stores' run files from the page cache every
       SECONDS (default 0.1). "signal DIRECTORY STOP evictor" pauses it.
+  machine.sh sample DIRECTORY FILE
+      Starts a process that appends samples of the machine and its nodes to FILE.
   machine.sh stop DIRECTORY
-      Kills the nodes and that process. Their data and logs stay in DIRECTORY.
+      Kills the nodes and those processes. Their data and logs stay in DIRECTORY.
 TEXT
 }
 
@@ -37,7 +40,7 @@ supervise_node() {
 start_nodes() {
   local executable=$1 host=$2 coordinators=$3 argument role count index port name flags_variable
   local -a flags extra_flags
-  local -A first_ports=([gateway]=7400 [coordinator]=7401 [store]=7404 [worker]=0)
+  local -A first_ports=([gateway]=7400 [coordinator]=7401 [store]=7404 [worker]=7500)
   mkdir -p "$directory"
   rm -f "$directory/stopped"
   for argument in "${@:4}"; do
@@ -47,8 +50,8 @@ start_nodes() {
     read -ra extra_flags <<<"${!flags_variable:-}"
     for ((index = 0; index < ${count:-1}; index++)); do
       name=$role-$host-$index port=$((first_ports[$role] + index))
-      flags=(--name "$name" --coordinators "$coordinators")
-      [[ $role == worker ]] || flags+=(--listen "0.0.0.0:$port" --debug --monitor-listen "127.0.0.1:$((port + 1000))")
+      flags=(--name "$name" --coordinators "$coordinators" --debug --monitor-listen "127.0.0.1:$((port + 1000))")
+      [[ $role == worker ]] || flags+=(--listen "0.0.0.0:$port")
       [[ $role == worker || $role == gateway ]] || flags+=(--advertise "$host:$port" --data-dir "$directory/$name")
       if [[ -z ${TLS_DIRECTORY:-} ]]; then
         flags+=(--insecure)
@@ -57,7 +60,7 @@ start_nodes() {
       else
         flags+=(--tls-dir "$TLS_DIRECTORY/node")
       fi
-      [[ $role != store ]] || flags+=(--failure-domain "$host")
+      [[ $role != store ]] || flags+=(--failure-domain "${ZONE:-$host}")
       supervise_node "$directory/$name" "$executable" "$role" "${flags[@]}" "${extra_flags[@]}" </dev/null &>/dev/null &
     done
   done
@@ -98,6 +101,8 @@ elif [[ ${1:-} == signal && $# -ge 4 ]]; then
   signal_nodes "${@:3}"
 elif [[ ${1:-} == evict && $# -ge 2 ]]; then
   supervise_node "$directory/evictor-0" python3 "$(dirname "$0")/evict.py" "$directory" "${3:-0.1}" </dev/null &>/dev/null &
+elif [[ ${1:-} == sample && $# -eq 3 ]]; then
+  supervise_node "$directory/sampler-0" python3 -B "$(dirname "$0")/sample.py" "$directory" "$3" </dev/null &>/dev/null &
 elif [[ ${1:-} == stop && $# -eq 2 ]]; then
   stop_nodes
 else

@@ -45,7 +45,7 @@ var scenarios = append([]Scenario{
 	{"crawl", "ingest a synthetic crawl while queries run", defaultCrawlRate, 0, "", runCrawl},
 	{"burst", "crawl above the sustainable rate, and time the drain", 20_000, 0, "", runBurst},
 	{"step", "crawl from an idle cluster, and report the peak of freshness", 10_000, 0, "", runStep},
-	{"overload", "crawl without pause, and then at twice that rate", 0, 0, "", runOverload},
+	{"overload", "find the highest fresh rate, and then crawl at twice that", defaultCrawlRate, 0, "", runOverload},
 	{"hot-url", "crawl with a link from every page to one URL, and read its count", defaultCrawlRate, 0, "viral-target", runHotURL},
 	{"hot-count", "add or remove a link to one URL in every change, and read its count", defaultCrawlRate, 0, "viral-toggle", runHotURL},
 	{"hot-domain", "crawl one domain, and read its summary", defaultCrawlRate, 0, "hot-domain", runHotDomain},
@@ -113,6 +113,9 @@ type Options struct {
 	Disk emulateddisk.Profile `json:"disk,omitzero"`
 	// NodeCoreCount, unless zero, is the GOMAXPROCS of each node of that cluster.
 	NodeCoreCount int `json:"node_cores,omitempty"`
+	// StoreSpeeds, unless empty, has the share of one core that each store of that cluster gets.
+	// The last value applies to the remaining stores.
+	StoreSpeeds []float64 `json:"store_speeds,omitempty"`
 	// Endpoint is a gateway of a running cluster. If it is empty, Run starts a cluster.
 	Endpoint string `json:"endpoint,omitempty"`
 	// Credentials are for Endpoint, and TLSDirectory is for the nodes behind it.
@@ -173,6 +176,8 @@ type session struct {
 	counters counterTracker
 	// exchangeClient carries the messages between partitions, and is nil if there is one.
 	exchangeClient *client.Client
+	// exchangePrefix distinguishes the messages of a load from those of earlier loads of the run.
+	exchangePrefix string
 	// gatewayCount is the number of gateways that the partitions used at the start.
 	gatewayCount int64
 	// killedNames lists the nodes that the scenario has killed, once for each kill.
@@ -192,6 +197,9 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}
 	if options.ClientCount < 0 || options.InlinkCount < 1 {
 		return nil, fmt.Errorf("%w: client count %d must not be negative, and inlink count %d must be positive", ErrInvalidOptions, options.ClientCount, options.InlinkCount)
+	}
+	if slices.ContainsFunc(options.StoreSpeeds, func(speed float64) bool { return !(speed > 0 && speed <= 1) }) {
+		return nil, fmt.Errorf("%w: store speeds %v must be above 0 and at most 1", ErrInvalidOptions, options.StoreSpeeds)
 	}
 	if err := validatePartition(options); err != nil {
 		return nil, err
@@ -258,7 +266,12 @@ func (s *session) launchAndRun(ctx context.Context, scenario Scenario) (err erro
 			cancel(err)
 		}
 	})
-	err = s.runOnEndpoint(runContext, scenario, s.cluster.GetEndpoint())
+	if len(s.StoreSpeeds) > 0 {
+		err = s.limitStoreSpeeds(runContext)
+	}
+	if err == nil {
+		err = s.runOnEndpoint(runContext, scenario, s.cluster.GetEndpoint())
+	}
 	if ctx.Err() == nil {
 		err = cmp.Or(context.Cause(runContext), err)
 	}

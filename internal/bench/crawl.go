@@ -272,6 +272,7 @@ func (r *crawlRun) addLoadMetrics(ctx context.Context) error {
 	report.addMetric("link_changes_per_s", "Link changes per second", changesPerSecond*linkChangesPerChange, "")
 	report.addMetric("link_changes_per_change", "Link changes per change", linkChangesPerChange, "")
 	r.prober.freshness.addMetrics(report, "freshness", "Freshness")
+	r.prober.acceptedFreshness.addMetrics(report, "accepted_freshness", "Accepted freshness")
 	r.queries.countLatencies.addMetrics(report, "count_query", "Count query")
 	r.queries.inlinkLatencies.addMetrics(report, "inlinks_query", "Inlinks query")
 	r.ranking.addMetrics(report)

@@ -15,7 +15,7 @@ import (
 const (
 	// probeInterval separates the lookups, each of which carries all due probes.
 	probeInterval = 20 * time.Millisecond
-	// A probe is due again after its age divided by probeBackoffDivisor. That bounds
+	// A probe is due again after its accepted age divided by probeBackoffDivisor. That bounds
 	// both the load on the cluster and the overstatement of freshness.
 	probeBackoffDivisor = 10
 )
@@ -25,6 +25,8 @@ type probe struct {
 	url                    string
 	fetchedAt              time.Time
 	scheduledTime, dueTime time.Time
+	// acceptedTime is the start of the attempt that the gateway acknowledged.
+	acceptedTime time.Time
 	// visibleTime is zero until a query has returned the change.
 	visibleTime time.Time
 }
@@ -34,6 +36,8 @@ type probe struct {
 type prober struct {
 	gateway   *api.Client
 	freshness latencies
+	// acceptedFreshness counts from the acknowledged attempt instead.
+	acceptedFreshness latencies
 
 	mutex sync.Mutex
 	// waiting excludes the probes that are in a lookup; pendingCount includes them.
@@ -43,11 +47,11 @@ type prober struct {
 	results []probe
 }
 
-func (p *prober) addProbes(probes []probe, scheduledTime time.Time) {
+func (p *prober) addProbes(probes []probe, scheduledTime, acceptedTime time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, added := range probes {
-		added.scheduledTime = scheduledTime
+		added.scheduledTime, added.acceptedTime = scheduledTime, acceptedTime
 		p.waiting = append(p.waiting, added)
 	}
 	p.pendingCount += len(probes)
@@ -111,13 +115,14 @@ func (p *prober) lookUpProbes(ctx context.Context, probes []probe) error {
 		switch page := response.Results[index].Page; {
 		case page != nil && !page.FetchedAt.Before(current.fetchedAt):
 			p.freshness.addSample(age)
+			p.acceptedFreshness.addSample(now.Sub(current.acceptedTime))
 			p.pendingCount--
 			current.visibleTime = now
 			p.results = append(p.results, current)
 		case age > stallTimeout:
 			return fmt.Errorf("the acknowledged change to %s is not visible after %s", current.url, stallTimeout)
 		default:
-			current.dueTime = now.Add(age / probeBackoffDivisor)
+			current.dueTime = now.Add(now.Sub(current.acceptedTime) / probeBackoffDivisor)
 			p.waiting = append(p.waiting, current)
 		}
 	}

@@ -192,7 +192,9 @@ func (l *load) sendRequest(ctx context.Context, start, end int64) error {
 		return err
 	}
 	priorTimestamp := l.getLastCommitTimestamp()
+	var attemptTime time.Time
 	response, retryCount, err := retryRequest(ctx, func(ctx context.Context) (*api.IngestResponse, error) {
+		attemptTime = time.Now()
 		if l.isInitialLoad {
 			return l.gateway.ImportPages(ctx, l.partition.getLoadPartition(), body)
 		}
@@ -215,7 +217,7 @@ func (l *load) sendRequest(ctx context.Context, start, end int64) error {
 		l.retriedUnchangedCount.Add(response.Unchanged)
 	}
 	if l.prober != nil {
-		l.prober.addProbes(samples, scheduledTime)
+		l.prober.addProbes(samples, scheduledTime, attemptTime)
 	}
 	return nil
 }

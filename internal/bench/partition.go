@@ -24,7 +24,10 @@ const (
 )
 
 // partitionedScenarios lists the scenarios that several load processes can share.
-var partitionedScenarios = []string{"crawl", "burst", "hot-url", "hot-count", "hot-domain", "hot-cluster", "queries", "hot-counter", "small-transactions", "oracle"}
+var partitionedScenarios = []string{
+	"crawl", "burst", "overload", "hot-url", "hot-count", "hot-domain", "hot-cluster", "queries", "hot-counter",
+	"small-transactions", "oracle",
+}
 
 // errPartitionFinished ends the scenario in a partition that has passed its results
 // to the first.
@@ -137,6 +140,7 @@ func exchange[Value any](ctx context.Context, s *session, step string, own Value
 	}
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
+	step = s.exchangePrefix + step
 	var encoded bytes.Buffer
 	if err := gob.NewEncoder(&encoded).Encode(own); err != nil {
 		return nil, err

@@ -22,7 +22,7 @@ type crawlResult struct {
 }
 
 // probeResult holds times since the start of the load, so that no two clocks are compared.
-type probeResult struct{ Scheduled, Visible time.Duration }
+type probeResult struct{ Scheduled, Accepted, Visible time.Duration }
 
 // mergePartitions adds the measurements of the other partitions to those of the first.
 func (r *crawlRun) mergePartitions(ctx context.Context) error {
@@ -35,7 +35,9 @@ func (r *crawlRun) mergePartitions(ctx context.Context) error {
 	}
 	startTime := r.load.startTime
 	for _, current := range r.prober.results {
-		own.Probes = append(own.Probes, probeResult{current.scheduledTime.Sub(startTime), current.visibleTime.Sub(startTime)})
+		own.Probes = append(own.Probes, probeResult{
+			current.scheduledTime.Sub(startTime), current.acceptedTime.Sub(startTime), current.visibleTime.Sub(startTime),
+		})
 	}
 	results, err := exchange(ctx, r.session, "result", own)
 	if err != nil {
@@ -95,6 +97,7 @@ func (r *crawlRun) mergeResult(result crawlResult) {
 	startTime := r.load.startTime
 	for _, current := range result.Probes {
 		r.prober.freshness.addSample(current.Visible - current.Scheduled)
+		r.prober.acceptedFreshness.addSample(current.Visible - current.Accepted)
 		r.prober.results = append(r.prober.results, probe{
 			scheduledTime: startTime.Add(current.Scheduled), visibleTime: startTime.Add(current.Visible),
 		})

@@ -29,6 +29,8 @@ type Report struct {
 	LoadStartTime time.Time   `json:"load_start_time,omitzero"`
 	StaleSpans    []StaleSpan `json:"stale_spans,omitempty"`
 	Phases        []Phase     `json:"phases,omitempty"`
+	// Steps has the loads of the overload scenario. LoadStartTime and Timeline are then of the last one.
+	Steps []Step `json:"steps,omitempty"`
 	// Timeline has one entry per second of the measurement.
 	Timeline []TimelineEntry `json:"timeline"`
 	// Trends is set for a long run, and shows whether its use of resources grows.
@@ -125,6 +127,9 @@ func (r *Report) WriteTable(output io.Writer) error {
 	var text strings.Builder
 	columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(columns, "%s\n\n", strings.Join(r.rows, "\n"))
+	for _, step := range r.Steps {
+		fmt.Fprintln(columns, step)
+	}
 	for _, trend := range r.Trends {
 		fmt.Fprintln(columns, trend)
 	}

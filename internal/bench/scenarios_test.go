@@ -17,7 +17,10 @@ func runShortScenario(t *testing.T, scenario string, intercept interceptor) *Rep
 	t.Helper()
 	options := startIndex(t, intercept)
 	options.Scenario, options.Duration, options.PreloadPages, options.ClientCount, options.InlinkCount = scenario, 300*time.Millisecond, 100, 12, 500
-	options.ShardCount = 4
+	if options.ShardCount = 4; scenario == "overload" {
+		// Each of up to nine steps raises this rate.
+		options.Rate = 20
+	}
 	report, err := Run(t.Context(), options)
 	require.NoError(t, err)
 	return report
@@ -28,7 +31,7 @@ func TestScenariosPassTheirChecks(t *testing.T) {
 	for scenario, expected := range map[string]struct{ check, metric string }{
 		"burst":              {"stored pages", "burst_drain_s"},
 		"step":               {"stored pages", "step_peak_p99_ms"},
-		"overload":           {"stored pages", "overload_throughput_percent"},
+		"overload":           {"stored pages", "fresh_changes_per_s"},
 		"hot-url":            {"hot row", "hot_read_p99_ms"},
 		"hot-count":          {"hot row", "hot_read_p99_ms"},
 		"hot-domain":         {"hot row", "hot_read_p99_ms"},

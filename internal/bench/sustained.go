@@ -14,6 +14,8 @@ const (
 const (
 	sustainedQueryRate = 1000
 	maxSustainedP99    = 2 * time.Second
+	// maxSustainedRankingLag applies to the 99th percentile.
+	maxSustainedRankingLag = 10 * time.Second
 	// maxBacklogGrowth is how much load the mean backlog may gain between the first
 	// and the last third of a run and still be flat.
 	maxBacklogGrowth = 250 * time.Millisecond
@@ -49,6 +51,8 @@ func listUnmetCriteria(report *Report) []string {
 		{metrics[metricFailedQueries] > 0, "queries failed"},
 		{metrics[metricUnsentChanges] > 0, "ingest fell behind the schedule"},
 		{metrics[metricFreshnessP99] > convertToMilliseconds(maxSustainedP99), fmt.Sprintf("p99 freshness over %s", maxSustainedP99)},
+		{metrics["ranking_lag_p99_ms"] > convertToMilliseconds(maxSustainedRankingLag),
+			fmt.Sprintf("ranking lag over %s", maxSustainedRankingLag)},
 		{options.Rate > 0 && !isBacklogFlat(report), "backlog not flat"},
 		{!isSettleMeasured, "compaction debt not observed"},
 		{settleSeconds > maxSettleFraction*options.Duration.Seconds(), "compaction debt left at the end"},

@@ -2,7 +2,10 @@
 
 package bench
 
-import "errors"
+import (
+	"context"
+	"errors"
+)
 
 var errUsageUnsupported = errors.New("resource usage can be read only on Linux")
 
@@ -12,4 +15,8 @@ func readProcessUsage(int) (processUsage, error) {
 
 func readSocketUsage([]int) (map[uint64]socketUsage, error) {
 	return nil, errUsageUnsupported
+}
+
+func (*session) limitStoreSpeeds(context.Context) error {
+	return errors.New("store speeds can be limited only on Linux")
 }

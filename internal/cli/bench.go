@@ -17,7 +17,7 @@ import (
 var benchClusterFlags = []string{
 	"data-dir", "stores", "workers", "replicas", "dead-store-timeout",
 	"memory", "split-bytes", "log-retention-bytes", "max-backlog", "worker-concurrency", "ranking-views", "debug", "tls", "link-delay", "node-cores",
-	"sync-delay", "read-delay", "disk-bandwidth",
+	"sync-delay", "read-delay", "disk-bandwidth", "store-speeds",
 }
 
 func newBenchCommand() *cobra.Command {
@@ -101,6 +101,8 @@ is the headline figure. A run that fails a check exits with 1.
 	addDurationFlag(command, &options.Disk.ReadDelay, "read-delay", "time added to each random read of the stores")
 	addSizeFlag(command, &options.Disk.WriteBytesPerSecond, "disk-bandwidth", "bytes per second that each store's disk writes (default no limit)")
 	addIntegerFlag(command, &options.NodeCoreCount, 1, "node-cores", "GOMAXPROCS of each node (default all cores)")
+	flags.Float64SliceVar(&options.StoreSpeeds, "store-speeds", nil,
+		"`shares` of one core for the stores in order, the last for all others (default no limit)")
 	flags.BoolVar(&config.EnableDebug, "debug", false, debugUsage+" of every node")
 	flags.BoolVar(&config.EnableTLS, "tls", false, localTLSUsage)
 
