@@ -106,7 +106,10 @@ func TestFilteredExportReplacesAllFilesByThoseOfTheFilter(t *testing.T) {
 		return rowCounts
 	}
 	require.Len(t, exportRowCounts(), 7)
-	require.Equal(t, map[string]int64{api.FilePages: 20, api.FileInlinks: 20, api.FileInlinkCounts: 7, api.FileDomains: 1, api.FileLinkFeatures: 0, api.FileDomainLinks: 0}, exportRowCounts("--domain", "shop.N.com"))
+	require.Equal(t, map[string]int64{
+		api.FilePages: 20, api.FileInlinks: 20, api.FileInlinkCounts: 7,
+		api.FileDomains: 1, api.FileLinkFeatures: 0, api.FileDomainLinks: 0,
+	}, exportRowCounts("--domain", "N.com"))
 	require.Equal(t, map[string]int64{api.FilePages: 0, api.FileInlinks: 20, api.FileInlinkCounts: 7, api.FileLinkFeatures: 0}, exportRowCounts("--url-prefix", "https://z.org/target/"))
 	require.EqualValues(t, 1, exportRowCounts("--domain", "github.io")[api.FilePages], "user.github.io is another domain")
 }

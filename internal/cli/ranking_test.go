@@ -39,7 +39,7 @@ func TestRankingQueries(t *testing.T) {
 		"referrers unknown.example":                            ``,
 		"top urls --limit 2":                                   `https://t.example/ 2 3 2 https://t.example/copy 1 1 1`,
 		"top urls --state absent":                              `https://u.example/ 1 1 1`,
-		"top urls --state gone --domain www.t.example":         `https://t.example/gone 1 1 1`,
+		"top urls --state gone --domain T.example":             `https://t.example/gone 1 1 1`,
 		"top domains":                                          `t.example 2 6 2 u.example 1 1 0`,
 		"top clusters":                                         `https://t.example/ 2 h https://t.example/`,
 		"inlinks https://t.example/ --external --per-domain 1": `https://a.example/1 Home https://b.example/ \u202eT`,

@@ -49,7 +49,7 @@ func TestChangeEventFormats(t *testing.T) {
 			`{"type":"domain","domain":"target.com","delta":{"pages":0,"outlinks":0,"inlinks":-1,"external_inlinks":-1}}`,
 		},
 		"&views=inlink_counts":         {gained, lost},
-		"&domain=WWW.A.com":            {gained, added, domainA},
+		"&domain=A.com":                {gained, added, domainA},
 		"&url_prefix=http://A.com":     {},
 		"&url_prefix=http://www.A.com": {gained, added},
 		"&domain=target.com&totals=true&views=domains,inlink_counts": {

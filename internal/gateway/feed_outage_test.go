@@ -23,7 +23,7 @@ func TestFeedOfDomainReadsNoMetadata(t *testing.T) {
 		f.stepClock(time.Second)
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
-		filter, err := f.service.getFilter(ctx, &request{parameters: map[string][]string{"domain": {"www.a.com"}}})
+		filter, err := f.service.getFilter(ctx, &request{parameters: map[string][]string{"domain": {"A.com"}}})
 		require.NoError(t, err)
 		require.Equal(t, "a.com", filter.Domain)
 	})

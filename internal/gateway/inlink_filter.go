@@ -10,14 +10,14 @@ import (
 	"github.com/cutwater/cutwater/linkindex"
 )
 
-// inlinkFilter has a host as its SourceDomain, since a restore may replace the suffix list.
 type inlinkFilter linkindex.InlinkFilter
 
-func (r *request) getInlinkFilter() (inlinkFilter, error) {
+func (s *service) getInlinkFilter(ctx context.Context, r *request) (inlinkFilter, error) {
 	isExternal, externalErr := r.getBool("external")
-	host, hostErr := r.getOptionalHost("source_domain")
+	domain, domainErr := s.getDomainFilter(ctx, r, "source_domain")
 	maxPerDomain, limitErr := r.getInteger("per_domain", 0, 1, api.MaxListLimit)
-	return inlinkFilter{IsExternal: isExternal, SourceDomain: host, MaxPerDomain: int(maxPerDomain)}, cmp.Or(externalErr, hostErr, limitErr)
+	filter := inlinkFilter{IsExternal: isExternal, SourceDomain: domain, MaxPerDomain: int(maxPerDomain)}
+	return filter, cmp.Or(externalErr, domainErr, limitErr)
 }
 
 // qualifyView keeps the cursors of lists with different filters apart.
@@ -26,11 +26,6 @@ func (f inlinkFilter) qualifyView(view string) string {
 		return view
 	}
 	return fmt.Sprintf("%s with external=%t, source_domain=%q and per_domain=%d", view, f.IsExternal, f.SourceDomain, f.MaxPerDomain)
-}
-
-func (f inlinkFilter) resolveDomain(index *linkindex.Index) linkindex.InlinkFilter {
-	f.SourceDomain = index.GetDomain(f.SourceDomain)
-	return linkindex.InlinkFilter(f)
 }
 
 // readInlinks reads one item more than query.limit, for paginateInlinks. Its count ignores the filter.
@@ -43,6 +38,6 @@ func (f inlinkFilter) readInlinks(ctx context.Context, reader client.Reader, ind
 	if err != nil {
 		return nil, err
 	}
-	links, err := index.ListFilteredInlinks(ctx, reader, query.url, f.resolveDomain(index), query.after, query.limit+1)
+	links, err := index.ListFilteredInlinks(ctx, reader, query.url, linkindex.InlinkFilter(f), query.after, query.limit+1)
 	return newInlinkList(counts[0], links), err
 }

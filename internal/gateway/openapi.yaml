@@ -1528,7 +1528,7 @@ components:
     domain:
       name: domain
       in: query
-      description: A host or URL. Selects the links to its registrable domain, and that domain's counts, summary and pages.
+      description: A registrable domain. Selects the links to it, and its counts, summary and pages. Any other host gets 400.
       schema: {type: string}
     url_prefix:
       name: url_prefix

@@ -55,7 +55,7 @@ func (s *service) admitListOf(incoming *request, view, subject string) (listQuer
 }
 
 func (s *service) handleInlinks(ctx context.Context, incoming *request) (any, error) {
-	filter, filterErr := incoming.getInlinkFilter()
+	filter, filterErr := s.getInlinkFilter(ctx, incoming)
 	followsRedirects, redirectsErr := incoming.getBool(followRedirectsParameter)
 	if err := cmp.Or(filterErr, redirectsErr); err != nil {
 		return nil, err

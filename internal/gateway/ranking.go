@@ -128,13 +128,14 @@ func answerTopQuery[Item, Row any](ctx context.Context, s *service, incoming *re
 }
 
 func (s *service) handleTopURLs(ctx context.Context, incoming *request) (any, error) {
-	host, hostErr := incoming.getOptionalHost("domain")
+	domain, domainErr := s.getDomainFilter(ctx, incoming, "domain")
 	state, stateErr := incoming.getChoice("state", []string{api.StateAbsent, api.StateGone})
-	if err := cmp.Or(hostErr, stateErr); err != nil {
+	if err := cmp.Or(domainErr, stateErr); err != nil {
 		return nil, err
 	}
 	return answerTopQuery(ctx, s, incoming, featureItemBytes, func(ctx context.Context, reader client.Reader, limit int) ([]linkindex.Features, error) {
-		return linkindex.ListTopURLs(ctx, reader, linkindex.URLSelection{Domain: s.index.GetDomain(host), States: pageStatesByName[state]}, limit)
+		selection := linkindex.URLSelection{Domain: domain, States: pageStatesByName[state]}
+		return linkindex.ListTopURLs(ctx, reader, selection, limit)
 	}, func(features linkindex.Features) linkindex.Features { return features })
 }
 

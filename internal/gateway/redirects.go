@@ -104,7 +104,7 @@ func (s *service) listRedirectedInlinks(ctx context.Context, incoming *request, 
 func (f inlinkFilter) readRedirectedInlinks(ctx context.Context, reader client.Reader, index *linkindex.Index, tree *linkindex.RedirectTree, query listQuery) (*api.InlinkList, error) {
 	var after linkindex.Inlink
 	after.Source, after.Target, _ = strings.Cut(query.after, positionSeparator)
-	links, err := index.ListFilteredRedirectedInlinks(ctx, reader, tree, f.resolveDomain(index), after, query.limit+1)
+	links, err := index.ListFilteredRedirectedInlinks(ctx, reader, tree, linkindex.InlinkFilter(f), after, query.limit+1)
 	list := newInlinkList(tree.CountInlinks(), links)
 	for linkIndex, link := range links {
 		if link.Target != query.url {

@@ -100,11 +100,8 @@ func (s *service) getRevertOptions(ctx context.Context, incoming *request) (api.
 	case incoming.parameters.Has("cursor") && !isDryRun:
 		err = newInvalidRequestError("parameter cursor requires dry_run=true")
 	case incoming.parameters.Has("domain"):
-		if host, nameErr := domain.NormalizeName(incoming.parameters.Get("domain")); nameErr != nil {
+		if _, nameErr := domain.NormalizeName(incoming.parameters.Get("domain")); nameErr != nil {
 			err = newInvalidRequestError("parameter domain: %v", nameErr)
-		} else if host != filter.Domain {
-			// A host must not stand for all other hosts of its domain.
-			err = newInvalidRequestError("parameter domain is %.100q, expected a registrable domain such as %q; select one host by a URL prefix", host, cmp.Or(filter.Domain, "example.com"))
 		}
 	}
 	return options, filter, err
