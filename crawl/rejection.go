@@ -29,6 +29,8 @@ const (
 	ReasonTruncatedInput     = "truncated_input"
 	ReasonInvalidCompression = "invalid_compression"
 	ReasonUnsupportedFormat  = "unsupported_format"
+	ReasonMissingRequest     = "request_missing"
+	ReasonAmbiguousRequest   = "request_ambiguous"
 	ReasonUnknown            = "unknown"
 )
 

@@ -80,6 +80,7 @@ func (s *splitter) reportWARCDamage(ctx context.Context, isAtEnd bool) error {
 	} else if isAtEnd && errors.Is(rejection, io.ErrUnexpectedEOF) {
 		rejection = errTruncatedRecord
 	}
+	isOneRecord := errors.Is(rejection, errTruncatedRecord) && s.records.CountUnauthenticated() == 0
 	const reason = "may be part of a download, in which a crawled site can forge records"
 	if count := s.records.CountUnauthenticated(); count > 0 && isAtEnd {
 		rejection = extendRejection(rejection, "the rest of the input is not read, because it "+reason)
@@ -92,11 +93,23 @@ func (s *splitter) reportWARCDamage(ctx context.Context, isAtEnd bool) error {
 		rejection = extendRejection(rejection, fmt.Sprintf("the input up to offset %d (record count: %d) is not read, because it %s", s.offset, count, reason))
 	}
 	s.recordCount++
-	return s.addWARCRejection(ctx, Position{RecordNumber: s.recordCount, Offset: damage.offset}, rejection, damage.role)
+	position := Position{RecordNumber: s.recordCount, Offset: damage.offset}
+	return s.addDamage(ctx, position, rejection, extendRole(damage.role, !isOneRecord))
 }
 
-// addWARCRejection is addRejection for damage, whose role the pairing of requests needs.
-func (s *splitter) addWARCRejection(ctx context.Context, position Position, err error, role warc.Role) error {
+// extendRole returns the role of a range that starts with a record of firstRole.
+func extendRole(firstRole warc.Role, mayHaveOtherRecords bool) warc.Role {
+	if firstRole == warc.RoleDamage && mayHaveOtherRecords {
+		return warc.RoleLongDamage
+	}
+	return firstRole
+}
+
+// addDamage is addRejection for unread input, whose role the pairing of requests needs.
+func (s *splitter) addDamage(ctx context.Context, position Position, err error, role warc.Role) error {
+	if s.pipeline.visitWARC != nil {
+		s.pipeline.visitWARC(warc.NewDamageRecord(role))
+	}
 	record := Record{Position: position, Err: err, exchange: &warc.Exchange{Role: role}}
 	return s.addTask(ctx, 0, func(time.Time) Record { return record })
 }

@@ -28,11 +28,6 @@ type deferredResponse struct {
 	RejectionReason, RejectionCause string
 }
 
-// Write is the output of d.encoder.
-func (d *deferredResponses) Write(data []byte) (int, error) {
-	return len(data), d.spool.Append(func(buffer []byte) []byte { return append(buffer, data...) })
-}
-
 // newDeferredResponse leaves Exchange empty.
 func newDeferredResponse(record Record) deferredResponse {
 	stored := deferredResponse{Position: record.Position, Change: record.Change, LinkStats: record.LinkStats}
@@ -52,7 +47,7 @@ func (d *deferredResponses) addRecord(record Record, response *warc.Exchange) er
 	stored := newDeferredResponse(record)
 	stored.Exchange = *response
 	if d.encoder == nil {
-		d.encoder = gob.NewEncoder(d)
+		d.encoder = gob.NewEncoder(&d.spool)
 	}
 	d.count++
 	return wrapDeferralError(d.encoder.Encode(stored))

@@ -39,7 +39,7 @@ type delivery struct {
 func (d *delivery) addRecord(record Record) (err error) {
 	record.isDiscarded = d.discardCount > 0
 	d.discardCount--
-	if record.Position.Line > 0 && d.window.IsEmpty() {
+	if record.Position.Line > 0 && record.exchange == nil && d.window.IsEmpty() {
 		return d.handleRecord(record)
 	}
 	// The first record of the queue usually leaves it at once, or with the next.
@@ -134,8 +134,8 @@ func (d *delivery) handleRecord(record Record) (err error) {
 			return err
 		}
 	}
-	if skipReason := response.ClassifyResponse(request); skipReason != "" {
-		record = Record{Position: record.Position, SkipReason: skipReason}
+	if skipReason, err := response.ClassifyResponse(request); skipReason != "" || err != nil {
+		record = Record{Position: record.Position, SkipReason: skipReason, Err: err}
 	} else if record.Revisit != nil {
 		record.Request = request
 	}

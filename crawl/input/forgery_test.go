@@ -337,7 +337,7 @@ func TestCutWACZIsNotReadAsTheZIPFileThatItHasDownloaded(t *testing.T) {
 func TestEntryAfterDamagedEntryOfUnstatedSizeIsRejected(t *testing.T) {
 	file := writeWACZ(t, zip.Store)
 	file[bytes.Index(file, []byte("example.com/0"))] ^= 1
-	records := readFromFileAndPipe(t, file)
+	records := readWithOverrides(t, file, Overrides{AssumesGET: true})
 	require.Equal(t, []string{"/1"}, listPaths(records))
 	require.ErrorContains(t, records[len(records)-1].Err, `in "archive/b.warc": entry is not read`)
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/cutwater/cutwater/crawl/warc"
 )
 
-// Overrides accept WARC input that is ambiguous, and is otherwise skipped or rejected. They are off
+// Overrides accept WARC input that is ambiguous, and is otherwise rejected. They are off
 // by default, because each can commit a wrong page: see journal/decisions/warc-ambiguous-input.md.
 type Overrides struct {
 	// AssumesGET reads a response whose request is missing or ambiguous as a response to a GET.
@@ -51,8 +51,8 @@ type Options struct {
 	// OnConsumed, if not nil, is called on any goroutine with the size of each
 	// further part of the input whose records are being read.
 	OnConsumed func(byteCount int64)
-	// VisitWARC, if not nil, is called on any goroutine with each intact WARC record,
-	// in input order. The record must not be modified.
+	// VisitWARC, if not nil, is called on any goroutine with each intact WARC record, and with a
+	// warc.NewDamageRecord for each unread range, in input order. The record must not be modified.
 	VisitWARC func(*warc.Record)
 	// FindRequest, if not nil, is called on the calling goroutine for a response that is not linked
 	// to a request in the pairing window, just before its delivery. With it, all records keep their order.
@@ -67,9 +67,6 @@ type Options struct {
 	// Now returns the current time, which bounds fetch times. It is called from
 	// several goroutines. nil means time.Now.
 	Now func() time.Time
-
-	// ignoresLines ends an input once it proves to be JSON Lines.
-	ignoresLines bool
 }
 
 // ReadRecords reads reader to its end and calls handle for each record, in input

@@ -19,6 +19,7 @@ func TestPairingOfIntactFilesWithoutLinks(t *testing.T) {
 	const metadata, namesMetadata = "WARC/1.1\r\nWARC-Type: metadata\r\nWARC-Record-ID: <urn:m>\r\nContent-Length: 0\r\n\r\n\r\n\r\n", "WARC-Concurrent-To: <urn:m>\r\n"
 	const time = "01T10:00:00"
 	get, post, response := formatExchangeRecord("GET", time, ""), formatExchangeRecord("POST", time, ""), formatExchangeRecord("", time, "")
+	head, laterResponse := formatExchangeRecord("HEAD", time, ""), formatExchangeRecord("", "31T00:00:00", "")
 	withPath := func(record, path string) string { return strings.Replace(record, ".com/0", ".com/"+path, 1) }
 	var spanningFetches string
 	for hourIndex := range 12 {
@@ -29,7 +30,7 @@ func TestPairingOfIntactFilesWithoutLinks(t *testing.T) {
 		"each fetch spans an interval boundary": {spanningFetches, strings.Repeat("live ", 12)},
 		"answered HEAD of an earlier crawl":     {formatFetch("HEAD", "01T08:00:00", "01T08:00:00") + warcinfo + response, "non_get live"},
 		"answered HEAD of a concurrent crawl":   {formatFetch("HEAD", "01T09:59:00", "01T09:59:00") + warcinfo + response, "non_get live"},
-		"unanswered HEAD of an earlier month":   {formatExchangeRecord("HEAD", time, "") + warcinfo + formatExchangeRecord("", "31T00:00:00", ""), "live"},
+		"unanswered HEAD of an earlier month":   {head + warcinfo + laterResponse, "request_ambiguous"},
 		"slow POST before a rotation":           {post + warcinfo + formatExchangeRecord("", "01T11:00:00", ""), "request_ambiguous"},
 		"response names later metadata":         {get + formatExchangeRecord("", time, namesMetadata) + metadata, "live metadata"},
 		"response names earlier metadata":       {metadata + get + formatExchangeRecord("", time, namesMetadata), "metadata live"},
@@ -38,6 +39,23 @@ func TestPairingOfIntactFilesWithoutLinks(t *testing.T) {
 		"POST has a reserved character":         {withPath(post, "a|b#top") + withPath(response, "a%7Cb"), "non_get"},
 	} {
 		require.Equal(t, strings.Fields(testCase.expected), listResponseOutcomes(readFromFileAndPipe(t, []byte(testCase.file))), name)
+	}
+}
+
+func TestResponseAndRequestThatNameThirdRecordArePaired(t *testing.T) {
+	const namesThird, date = "WARC-Concurrent-To: <urn:third>\r\n", "01T10:00:00"
+	for _, recordType := range []string{"warcinfo", "metadata", "resource", "conversion", "absent"} {
+		third := "WARC/1.1\r\nWARC-Type: " + recordType +
+			"\r\nWARC-Record-ID: <urn:third>\r\nContent-Length: 0\r\n\r\n\r\n\r\n"
+		if recordType == "absent" {
+			third = ""
+		}
+		for method, expected := range map[string]string{"GET": "live", "POST": "non_get"} {
+			request, response := formatExchangeRecord(method, date, namesThird), formatExchangeRecord("", date, namesThird)
+			for _, file := range []string{third + request + response, response + request + third} {
+				require.Contains(t, listResponseOutcomes(readFromFileAndPipe(t, []byte(file))), expected, file)
+			}
+		}
 	}
 }
 

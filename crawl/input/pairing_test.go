@@ -69,7 +69,7 @@ func TestSkippedRequestStillAppliesToItsResponse(t *testing.T) {
 	require.Equal(t, []string{"non_get"}, outcomes)
 }
 
-func TestResponseWhoseRequestIsEvidentlyMissingIsSkipped(t *testing.T) {
+func TestResponseWhoseRequestIsEvidentlyMissingIsRejected(t *testing.T) {
 	getRecord := strings.Replace(postRecord, "POST ", "GET  ", 1)
 	pair, namesRequest := formatWARCRecord(0)+getRecord, addFields("WARC-Concurrent-To: <urn:absent>\r\n", formatWARCRecord(1))
 	distance := strings.Repeat("WARC/1.1\r\nWARC-Type: metadata\r\nContent-Length: 0\r\n\r\n\r\n\r\n", pairing.WindowRecordCount)
@@ -130,7 +130,7 @@ func TestFirstRequestOfStreamIsLate(t *testing.T) {
 	}
 }
 
-func TestResponseToRejectedRequestIsSkipped(t *testing.T) {
+func TestResponseToRejectedRequestIsRejected(t *testing.T) {
 	wrongDigest := addFields("WARC-Block-Digest: md5:"+strings.Repeat("0", 32)+"\r\n", postRecord)
 	wrongChecksum := compressGzip(t, []byte(postRecord))
 	wrongChecksum[len(wrongChecksum)-6] ^= 1
@@ -209,24 +209,29 @@ func listResponseOutcomes(records []Record) (outcomes []string) {
 	return outcomes
 }
 
+// formatOutcomes joins the result of listResponseOutcomes, without the prefix of the rejections.
+func formatOutcomes(records []Record) string {
+	return strings.ReplaceAll(strings.Join(listResponseOutcomes(records), " "), "request_", "")
+}
+
 func TestUnansweredRequestIsNotPairedWithLaterFetch(t *testing.T) {
 	// A word is a method, or "-" for a response, and the day of its date.
 	for description, expected := range map[string]string{
-		"GET1 -2 POST2 -3 GET3":            "non_get live",
-		"POST1 -2 GET2 -3 POST3":           "live non_get",
-		"-1 GET1 GET2 -2 POST2 -3 GET3":    "live request_ambiguous live",
-		"GET1 -1 GET2 -3 POST3 -4":         "live non_get request_missing",
-		"POST1 -2":                         "request_ambiguous",
-		"-1 GET1 GET2 -2 POST2 -2":         "live request_ambiguous request_ambiguous",
-		"-1 GET1 POST2 -2 GET2 -2 GET3 -3": "live request_ambiguous request_ambiguous live",
+		"GET1 -2 POST2 -3 GET3":            "ambiguous ambiguous",
+		"POST1 -2 GET2 -3 POST3":           "ambiguous ambiguous",
+		"-1 GET1 GET2 -2 POST2 -3 GET3":    "ambiguous ambiguous ambiguous",
+		"GET1 -1 GET2 -3 POST3 -4":         "ambiguous ambiguous ambiguous",
+		"POST1 -2":                         "ambiguous",
+		"-1 GET1 GET2 -2 POST2 -2":         "live ambiguous ambiguous",
+		"-1 GET1 POST2 -2 GET2 -2 GET3 -3": "live ambiguous ambiguous live",
 		"-1 GET1 GET2 -2 GET3 -3 POST4 -4": "live live live non_get",
-		"-1 GET1 GET2 -3 GET3 -4":          "live live request_missing",
+		"-1 GET1 GET2 -3 GET3 -4":          "live live live",
 	} {
 		var text strings.Builder
 		for word := range strings.FieldsSeq(description) {
 			text.WriteString(formatExchangeRecord(strings.Trim(word[:len(word)-1], "-"), "0"+word[len(word)-1:]+"T00:00:00", ""))
 		}
-		require.Equal(t, strings.Fields(expected), listResponseOutcomes(readAll(t, []byte(text.String()))), description)
+		require.Equal(t, expected, formatOutcomes(readAll(t, []byte(text.String()))), description)
 	}
 }
 
@@ -244,7 +249,7 @@ func TestWgetFileWhoseRequestsWereRemovedIsRead(t *testing.T) {
 	require.Equal(t, []string{"live", "live"}, listResponseOutcomes(readAll(t, []byte(text))))
 }
 
-func TestTailAtStartOfRotatedWgetFileIsSkipped(t *testing.T) {
+func TestTailAtStartOfRotatedWgetFileIsRejected(t *testing.T) {
 	for _, body := range []string{
 		"gin:0}</style></head><body>", "<head><title>", "<!-- a --><p><!-- b --><html>", "<p>tail",
 		"\uFEFF<!DOCTYPE html>an example in a textarea", "<?xml version='1.0'?>\n<!-- a-b -->\n<html lang=en>",
@@ -273,12 +278,12 @@ func TestResponseAtStartOfRotatedWgetFileThatResemblesWholePage(t *testing.T) {
 func TestOrderOfEarlierPairsDecidesNoPairing(t *testing.T) {
 	// A word is a method, or "-" for a response, and a path. "=" adds the record ID, and ">" names it.
 	for description, expected := range map[string]string{
-		"-/a= GET/a> GET/b -/b POST/b -/b GET/c -/c POST/c -/c": "live request_ambiguous request_ambiguous request_ambiguous request_ambiguous",
-		"-/a GET/a -/a POST/a -/a GET/b -/b POST/b -/b":         "request_missing request_missing request_missing request_ambiguous request_ambiguous",
-		"-/a GET/a GET/b -/b HEAD/c -/c GET/c -/c":              "live live request_ambiguous request_ambiguous",
+		"-/a= GET/a> GET/b -/b POST/b -/b GET/c -/c POST/c -/c": "live ambiguous ambiguous ambiguous ambiguous",
+		"-/a GET/a -/a POST/a -/a GET/b -/b POST/b -/b":         "missing ambiguous ambiguous ambiguous ambiguous",
+		"-/a GET/a GET/b -/b HEAD/c -/c GET/c -/c":              "live live ambiguous ambiguous",
 		// These streams still write responses first, and have requests without a response.
-		"-/a GET/a GET/b -/b POST/b GET/c -/c POST/c": "live request_ambiguous request_ambiguous",
-		"-/a GET/a -/b GET/c -/c GET/b POST/c":        "live live request_ambiguous",
+		"-/a GET/a GET/b -/b POST/b GET/c -/c POST/c": "live ambiguous ambiguous",
+		"-/a GET/a -/b GET/c -/c GET/b POST/c":        "live live ambiguous",
 		"-/a= GET/a> GET/b -/b= GET/b POST/b>":        "live non_get",
 	} {
 		var text strings.Builder
@@ -290,7 +295,7 @@ func TestOrderOfEarlierPairsDecidesNoPairing(t *testing.T) {
 			}
 			text.WriteString(strings.Replace(formatExchangeRecord(strings.Trim(method, "-"), "01T00:00:00", fields), ".com/0", ".com/"+path, 1))
 		}
-		require.Equal(t, strings.Fields(expected), listResponseOutcomes(readAll(t, []byte(text.String()))), description)
+		require.Equal(t, expected, formatOutcomes(readAll(t, []byte(text.String()))), description)
 	}
 }
 
@@ -298,7 +303,7 @@ func TestSlowResponseKeepsItsRequestWhenWindowFills(t *testing.T) {
 	const date = "01T00:00:00"
 	otherPair := strings.ReplaceAll(formatExchangeRecord("GET", date, "")+formatExchangeRecord("", date, ""), ".com/0", ".com/1")
 	distance := strings.Repeat("WARC/1.1\r\nWARC-Type: warcinfo\r\nContent-Length: 0\r\n\r\n\r\n\r\n", pairing.WindowRecordCount)
-	for method, expected := range map[string]string{"GET": "live", "POST": "non_get"} {
+	for method, expected := range map[string]string{"GET": "live", "POST": "request_ambiguous"} {
 		text := formatExchangeRecord(method, date, "") + otherPair + formatExchangeRecord("", "01T00:01:10", "") + distance
 		require.Equal(t, []string{"live", expected}, listResponseOutcomes(readAll(t, []byte(text))), method)
 	}
@@ -315,22 +320,22 @@ func formatFetches(words []string) (records []string) {
 
 func TestLeadingResponseIsNotPairedWithLaterFetch(t *testing.T) {
 	for description, expected := range map[string]string{
-		"-/a POST/a -/a GET/a -/a":                     "request_missing request_missing request_missing",
-		"-/a POST/a -/a GET/a -/a GET/b -/b":           "request_missing request_missing request_missing live",
-		"-/a GET/b POST/a -/b -/a GET/c GET/a -/c -/a": "request_missing live request_missing live request_missing",
-		"-/a POST/a -/a -/b":                           "request_missing request_missing live",
-		"GET/a -/a POST/a":                             "request_ambiguous",
-		"POST/a GET/a -/a -/a":                         "request_ambiguous request_ambiguous",
-		"-/a -/a GET/a POST/a":                         "request_ambiguous request_ambiguous",
+		"-/a POST/a -/a GET/a -/a":                     "missing ambiguous missing",
+		"-/a POST/a -/a GET/a -/a GET/b -/b":           "missing ambiguous ambiguous live",
+		"-/a GET/b POST/a -/b -/a GET/c GET/a -/c -/a": "ambiguous live ambiguous live ambiguous",
+		"-/a POST/a -/a -/b":                           "missing ambiguous live",
+		"GET/a -/a POST/a":                             "ambiguous",
+		"POST/a GET/a -/a -/a":                         "ambiguous ambiguous",
+		"-/a -/a GET/a POST/a":                         "ambiguous ambiguous",
 		// Each of these can also follow a file that ends in a request.
-		"-/a POST/a -/a GET/a":           "request_ambiguous request_ambiguous",
-		"-/a POST/a -/a GET/a -/b GET/b": "request_ambiguous request_ambiguous live",
-		"POST/a -/a GET/a -/a":           "request_ambiguous request_ambiguous",
-		"GET/a -/a POST/a -/a GET/b -/b": "request_ambiguous request_ambiguous live",
+		"-/a POST/a -/a GET/a":           "ambiguous ambiguous",
+		"-/a POST/a -/a GET/a -/b GET/b": "ambiguous ambiguous live",
+		"POST/a -/a GET/a -/a":           "ambiguous ambiguous",
+		"GET/a -/a POST/a -/a GET/b -/b": "ambiguous ambiguous live",
 	} {
 		records := formatFetches(strings.Fields(description))
-		require.Equal(t, strings.Fields(expected), listResponseOutcomes(readAll(t, []byte(strings.Join(records, "")))), description)
-		require.Equal(t, strings.Fields(expected), listResponseOutcomes(readWithPauses(t, records...)), description)
+		require.Equal(t, expected, formatOutcomes(readAll(t, []byte(strings.Join(records, "")))), description)
+		require.Equal(t, expected, formatOutcomes(readWithPauses(t, records...)), description)
 	}
 }
 
@@ -350,7 +355,7 @@ func TestNoCutOfCrawlCommitsAnswerToRecordedPOST(t *testing.T) {
 					if partner := index ^ 1; index%2 == requestIndex || partner < cut[0] || partner >= cut[1] {
 						continue
 					} else if isGET := strings.HasPrefix(words[partner], "GET"); isGET && record.Change == nil {
-						require.Contains(t, []string{warc.SkipMissingRequest, warc.SkipAmbiguousRequest}, record.SkipReason)
+						require.Contains(t, []string{"request_missing", "request_ambiguous"}, getOutcome(record))
 						require.True(t, cut != [2]int{0, 8} || slices.Contains(words, "POST"+words[index][1:]), "record %d of %v", offset, words)
 					} else {
 						require.Equal(t, isGET, record.Change != nil, "record %d of %v", offset, words[cut[0]:cut[1]])

@@ -69,14 +69,14 @@ func NewBudget(parallelism int) *Budget {
 // goroutine adds tasks and another delivers.
 type pipeline struct {
 	*Budget
-	now                      func() time.Time
-	keepsLines, ignoresLines bool
-	hasTrustedFraming        bool
-	overrides                Overrides
-	visitWARC                func(*warc.Record)
-	findRequest              func(*warc.Exchange) (warc.RequestKinds, error)
-	sharedRequests           *SharedRequests
-	onWait                   func()
+	now               func() time.Time
+	keepsLines        bool
+	hasTrustedFraming bool
+	overrides         Overrides
+	visitWARC         func(*warc.Record)
+	findRequest       func(*warc.Exchange) (warc.RequestKinds, error)
+	sharedRequests    *SharedRequests
+	onWait            func()
 	// handleInline, unless nil, receives each record from addTask, and no batch is formed.
 	handleInline func(Record) error
 	// skipCount is the number of tasks still to discard.
@@ -92,7 +92,7 @@ type pipeline struct {
 func newPipeline(options Options) *pipeline {
 	contextCount := min(options.SkipCount, pairing.WindowRecordCount)
 	return &pipeline{
-		Budget: options.Budget, now: options.Now, keepsLines: options.KeepLines, ignoresLines: options.ignoresLines, visitWARC: options.VisitWARC,
+		Budget: options.Budget, now: options.Now, keepsLines: options.KeepLines, visitWARC: options.VisitWARC,
 		skipCount: options.SkipCount - contextCount, contextCount: contextCount, batches: make(chan *batch, 2*options.Budget.parallelism),
 		findRequest: options.FindRequest, onWait: options.OnWait, hasTrustedFraming: options.HasTrustedFraming, overrides: options.Overrides,
 		sharedRequests: options.SharedRequests,
@@ -202,7 +202,7 @@ func (p *pipeline) deliverRecords(ctx context.Context, handle func(Record) error
 	if output.sharedRequests = p.sharedRequests; p.sharedRequests != nil {
 		output.window.VisitUnlinked = p.sharedRequests.Index.AddUnlinked
 	} else if p.findRequest == nil {
-		output.index = pairing.NewIndexWithSharedMemory(p.queuedBytes)
+		output.index = pairing.NewIndex(p.queuedBytes)
 		defer output.index.Close()
 		output.window.VisitUnlinked = output.index.AddUnlinked
 	}

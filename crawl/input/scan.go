@@ -9,12 +9,11 @@ import (
 	"github.com/cutwater/cutwater/crawl/warc"
 )
 
-// ScanWARC calls visit with each intact WARC record of reader, and parses no page. It
-// ignores invalid input and JSON Lines. Its errors are those of ReadRecords.
+// ScanWARC calls visit as Options.VisitWARC, and parses no page or line. Its errors are those of ReadRecords.
 func ScanWARC(ctx context.Context, reader io.Reader, options Options, visit func(*warc.Record) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	options.SkipCount, options.ignoresLines = math.MaxInt64, true
+	options.SkipCount = math.MaxInt64
 	options.VisitWARC = func(record *warc.Record) {
 		if ctx.Err() != nil {
 			return

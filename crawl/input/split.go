@@ -80,6 +80,9 @@ type splitter struct {
 	// recordCount counts the lines or WARC records so far, with one for each run of
 	// damaged members. offset is that of the next WARC record.
 	recordCount, offset int64
+	// hasObjectLine reports that the input has proved to be JSON Lines. That format is also the
+	// default for bytes that match no other.
+	hasObjectLine bool
 	// records is nil until the input proves to be WARC.
 	records *warc.Reader
 	// damage is nil unless records is looking for the end of a damaged range.
@@ -118,6 +121,12 @@ func (s *splitter) reportFault(ctx context.Context, err error) error {
 		err = crawl.NewRejection(crawl.ReasonInvalidCompression, "compressed data is not read: %w", err)
 	}
 	s.recordCount++
+	switch {
+	case s.format == formatWARC:
+		return s.addDamage(ctx, s.getPosition(), err, warc.RoleLongDamage)
+	case !s.hasObjectLine || errors.Is(err, jsonl.ErrWARCRecord):
+		return s.addDamage(ctx, s.getPosition(), err, warc.RoleUnreadInput)
+	}
 	return s.addRejection(ctx, s.getPosition(), err)
 }
 
@@ -202,6 +211,7 @@ func (s *splitter) splitMembers(ctx context.Context) error {
 		stream.Reset(s.members)
 		if s.format == formatUnknown {
 			s.format = guessFormat(damage.content)
+			s.hasObjectLine = s.format == formatJSONLines
 		}
 		if s.format == formatWARC {
 			err = s.skipWARCMembers(ctx, stream, damage)
@@ -236,7 +246,8 @@ func (s *splitter) skipWARCMembers(ctx context.Context, stream io.Reader, damage
 	if s.damage == nil && (hasWholeContent && warc.HasOnlyWholeRecords(damage.content) || damage.endsInHeader) {
 		s.records.SkipWholeRecords(damage.content)
 		s.recordCount++
-		return s.addWARCRejection(ctx, s.getPosition(), damage.newRejection(damage.isAtEnd), s.records.GetDamageRole())
+		role := extendRole(s.records.GetDamageRole(), !isOneWARCRecord(damage.content))
+		return s.addDamage(ctx, s.getPosition(), damage.newRejection(damage.isAtEnd), role)
 	}
 	gapBytes := 0
 	if hasWholeContent {
@@ -268,13 +279,7 @@ func (s *splitter) splitContent(ctx context.Context, stream *bufio.Reader) (err 
 	}
 	if err == nil && s.format == formatWARC {
 		err = s.splitWARC(ctx, records)
-	} else if err == nil && s.pipeline.ignoresLines {
-		err = crawl.NewRejection(crawl.ReasonUnsupportedFormat, "input is not WARC")
 	} else if err == nil {
-		// A later entry of an archive may be WARC.
-		if shared := s.pipeline.sharedRequests; shared != nil && len(s.entryNames) == 0 {
-			shared.OnComplete()
-		}
 		err = s.splitLines(ctx, records)
 	}
 	if errors.Is(err, io.EOF) {
@@ -318,7 +323,7 @@ func (s *splitter) splitWARC(ctx context.Context, stream io.Reader) error {
 				return err
 			}
 			s.recordCount++
-			if err := s.addWARCRejection(ctx, s.getPosition(), err, s.records.GetDamageRole()); err != nil {
+			if err := s.addDamage(ctx, s.getPosition(), err, s.records.GetDamageRole()); err != nil {
 				return err
 			}
 		case s.damage == nil:
@@ -331,7 +336,7 @@ func (s *splitter) addWARCRecord(ctx context.Context, record *warc.Record) error
 	s.recordCount++
 	position := s.getPosition()
 	if s.members != nil && s.members.codec.lacksChecksum() && record.HasWrongDigest() {
-		return s.addWARCRejection(ctx, position, crawl.NewRejection(crawl.ReasonInvalidCompression,
+		return s.addDamage(ctx, position, crawl.NewRejection(crawl.ReasonInvalidCompression,
 			"record does not match its digest, and the %s data has no checksum; --ignore-digests accepts it", s.members.codec.name), record.GetDamageRole())
 	}
 	if s.pipeline.visitWARC != nil {
@@ -353,6 +358,15 @@ func (s *splitter) addWARCRecord(ctx context.Context, record *warc.Record) error
 	})
 }
 
+// noteFirstLine sets s.hasObjectLine if line starts an object.
+func (s *splitter) noteFirstLine(line []byte) {
+	s.hasObjectLine = bytes.HasPrefix(bytes.TrimSpace(line), []byte("{"))
+	// A later entry of an archive may be WARC.
+	if shared := s.pipeline.sharedRequests; s.hasObjectLine && shared != nil && len(s.entryNames) == 0 {
+		shared.OnComplete()
+	}
+}
+
 func (s *splitter) splitLines(ctx context.Context, stream io.Reader) error {
 	earlierCount := s.recordCount
 	lines := jsonl.NewLineReader(stream)
@@ -361,7 +375,13 @@ func (s *splitter) splitLines(ctx context.Context, stream io.Reader) error {
 		line, err := lines.ReadLine()
 		s.recordCount = earlierCount + lines.GetLineNumber()
 		position := s.getPosition()
-		if err == nil {
+		if err == nil && !s.hasObjectLine {
+			s.noteFirstLine(line)
+		}
+		if err == nil && !s.hasObjectLine {
+			_, _, rejection := jsonl.ParseLine(line, s.pipeline.now())
+			err = s.addDamage(ctx, position, rejection, warc.RoleUnreadInput)
+		} else if err == nil {
 			if s.pipeline.handleInline == nil {
 				line = bytes.Clone(line)
 			}

@@ -76,19 +76,26 @@ func stateLocalSizes(t *testing.T, file []byte) []byte {
 	return buffer.Bytes()
 }
 
+// The file has no requests, and an entry that is not read at all may have them.
 func TestDamageInWACZIsConfinedToItsMemberOrEntry(t *testing.T) {
-	for pageURL, entryName := range map[string]string{"example.com/0": "archive/a.warc.gz", "example.com/2": "archive/b.warc"} {
+	assumesGET := Overrides{AssumesGET: true}
+	for _, testCase := range []struct{ pageURL, entryName, defaultOutcome, expectedIfStreamed string }{
+		{"example.com/0", "archive/a.warc.gz", "live", "invalid_compression live invalid_compression"},
+		{"example.com/2", "archive/b.warc", "request_missing", "live live invalid_compression"},
+	} {
 		file := stateLocalSizes(t, writeWACZ(t, zip.Store))
-		file[bytes.Index(file, []byte(pageURL))] ^= 1
-		records := readFromFileAndPipe(t, file)
+		file[bytes.Index(file, []byte(testCase.pageURL))] ^= 1
+		expectedCounts := map[string]int{testCase.defaultOutcome: 2, "invalid_compression": 1}
+		require.Equal(t, expectedCounts, countOutcomes(readFromFileAndPipe(t, file)))
+		records := readWithOverrides(t, file, assumesGET)
 		require.Equal(t, map[string]int{"live": 2, "invalid_compression": 1}, countOutcomes(records))
-		require.ErrorContains(t, records[slices.IndexFunc(records, func(record Record) bool { return record.Err != nil })].Err, entryName)
+		rejectedIndex := slices.IndexFunc(records, func(record Record) bool { return record.Err != nil })
+		require.ErrorContains(t, records[rejectedIndex].Err, testCase.entryName)
 
 		// With its sizes after the data, a damaged entry also costs the later ones.
 		file = writeWACZ(t, zip.Store)
-		file[bytes.Index(file, []byte(pageURL))] ^= 1
-		expected := map[string][]string{"archive/a.warc.gz": {"invalid_compression", "live", "invalid_compression"}, "archive/b.warc": {"live", "live", "invalid_compression"}}
-		require.Equal(t, expected[entryName], listResponseOutcomes(readFromFileAndPipe(t, file)))
+		file[bytes.Index(file, []byte(testCase.pageURL))] ^= 1
+		require.Equal(t, testCase.expectedIfStreamed, formatOutcomes(readWithOverrides(t, file, assumesGET)))
 	}
 }
 

@@ -1,68 +1,48 @@
 package revisit
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
-	"sort"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/cutwater/cutwater/crawl/warc"
 )
 
-// rankDateLayout has a fixed width, so that ranks sort by date.
-const rankDateLayout = "2006-01-02T15:04:05.000000000"
+const (
+	// rankDateLayout has a fixed width, so that ranks sort by date.
+	rankDateLayout = "2006-01-02T15:04:05.000000000"
+	// wholeRankPrefix starts the rank of an original with whole content, and sorts after "false".
+	wholeRankPrefix = "true"
+	// ambiguousRank replaces two such ranks that share a date key. It sorts after every rank.
+	ambiguousRank = "~"
+)
 
 // formatRank returns the name of an original, which is greater for a better one. It depends on
 // the record alone, so the order of the candidates does not matter.
 func formatRank(description warc.Original, encoded []byte) string {
-	// "true" sorts after "false".
-	return fmt.Sprintf("%t %s %x %t", description.HasWholeContent, description.Date.Format(rankDateLayout), sha256.Sum256(encoded), description.IsIntermediate)
+	date := description.Date.Format(rankDateLayout)
+	return fmt.Sprintf("%t %s %x", description.HasWholeContent, date, sha256.Sum256(encoded))
 }
 
-func isIntermediateRank(rank string) bool { return strings.HasSuffix(rank, " true") }
-
-func parseRankDate(rank string) time.Time {
-	date, _ := time.Parse(rankDateLayout, strings.Fields(rank)[1]) // formatRank wrote it.
-	return date
-}
-
-// addCandidate stores record if it may be the original of some revisit, and then returns its rank.
-func (r *Resolver) addCandidate(record *warc.Record, _ *warc.Exchange) (rank string, err error) {
-	description := warc.DescribeOriginal(record)
-	if len(description.Keys) == 0 {
-		return "", nil
+// addCandidate stores record if some revisit refers to it, and then returns its rank.
+func (r *Resolver) addCandidate(record *warc.Record) (rank string, err error) {
+	if err := r.addDirectives(record); err != nil {
+		return "", err
 	}
+	description := warc.DescribeOriginal(record)
 	var keys []string
-	for _, key := range append(description.Keys, description.RevisitListKey) {
-		if _, found, err := r.table.GetValue(referencedPrefix + key); err != nil {
+	for _, key := range description.Keys {
+		if _, found, err := r.table.GetValue(referencePrefix + key); err != nil {
 			return "", err
 		} else if found {
 			keys = append(keys, key)
 		}
 	}
-	// A 304 of this URL can lead to record through revisits of another partition or an earlier run.
-	urlHasNotModified := slices.Contains(keys, description.RevisitListKey)
-	isPossibleStep := urlHasNotModified && description.IsIntermediate && (description.HasWholeContent || warc.IsNotModified(record))
-	keys = slices.DeleteFunc(keys, func(key string) bool { return key == description.RevisitListKey })
-	if len(keys) == 0 && !isPossibleStep || record.IsCorrupt() {
+	if len(keys) == 0 || record.IsCorrupt() {
 		return "", nil
-	} else if urlHasNotModified {
-		keys = description.Keys
-	}
-	if description.IsIntermediate {
-		keys = slices.DeleteFunc(keys, warc.IsValidatorKey) // A validator selects a record with content.
-	}
-	if isPossibleStep {
-		if err := r.addReferencedKeys(record); err != nil {
-			return "", err
-		} else if description.HasWholeContent {
-			keys = append(keys, description.RevisitListKey)
-		}
 	}
 	// A file then gives what the spool of a stream does.
 	encoded := warc.ReduceOriginal(record).AppendTo(nil)
@@ -70,118 +50,51 @@ func (r *Resolver) addCandidate(record *warc.Record, _ *warc.Exchange) (rank str
 	return rank, r.storeOriginal(keys, rank, encoded)
 }
 
-// addReferencedKeys adds the original of intermediate to those that SearchOriginals looks for.
-func (r *Resolver) addReferencedKeys(intermediate *warc.Record) error {
-	for _, key := range warc.ListRevisitKeys(intermediate) {
-		_, found, err := r.table.GetValue(referencedPrefix + key)
-		if err == nil && !found {
-			r.hasNewKeys.Store(true)
-			err = r.table.SetValue(referencedPrefix+key, nil)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
+// storeOriginal keeps only the best original of each key.
 func (r *Resolver) storeOriginal(keys []string, rank string, encoded []byte) error {
 	r.rankMutex.Lock()
 	defer r.rankMutex.Unlock()
 	isNeeded := false
 	for _, key := range keys {
-		isStored, err := r.addRank(key, rank)
-		if err != nil {
-			return err
+		value, _, _ := r.table.GetValue(referencePrefix + key) // The table keeps its first error.
+		earlier := string(value)
+		best := max(earlier, rank)
+		if warc.IsDateKey(key) && earlier != rank && strings.HasPrefix(min(earlier, rank), wholeRankPrefix) {
+			best = ambiguousRank
 		}
-		isNeeded = isNeeded || isStored
+		if best != earlier {
+			isNeeded = isNeeded || best == rank
+			_ = r.table.SetValue(referencePrefix+key, []byte(best))
+		}
 	}
 	if !isNeeded {
-		return nil
+		return r.table.GetError()
 	}
 	return r.table.SetValue(originalPrefix+rank, encoded)
 }
 
-// addRank keeps only the best rank of a key that determines the payload, and all of another.
-func (r *Resolver) addRank(key, rank string) (isStored bool, err error) {
-	value, _, err := r.table.GetValue(referencePrefix + key)
-	if err != nil {
-		return false, err
+// addDirectives keeps the latest fetch of a page and the latest one with other directives, if
+// hasOutdatedHeader may need them. At least one of the two differs from any given original.
+func (r *Resolver) addDirectives(record *warc.Record) error {
+	if !r.needsDirectives.Load() {
+		return nil
 	}
-	if warc.DeterminesPayload(key) {
-		if rank <= string(value) {
-			return false, nil
-		}
-		return true, r.table.SetValue(referencePrefix+key, []byte(rank))
+	added := warc.DescribeDirectives(record)
+	if !added.HasContent {
+		return nil
 	}
-	rankCount := parseRankCount(value)
-	return true, cmp.Or(r.table.SetValue(formatCandidateKey(key, rankCount), []byte(rank)),
-		r.table.SetValue(referencePrefix+key, strconv.AppendInt(nil, int64(rankCount)+1, 10)))
-}
-
-func parseRankCount(value []byte) int {
-	rankCount, _ := strconv.Atoi(string(value)) // It is empty before the first rank.
-	return rankCount
-}
-
-func formatCandidateKey(key string, index int) string {
-	return fmt.Sprintf("%s%d %s", candidatePrefix, index, key)
-}
-
-// sortRanks sorts the rankCount ranks of key at its first call, and returns the number of distinct ones.
-func (r *Resolver) sortRanks(key string, rankCount int) (distinctCount int, err error) {
-	if rankCount < 2 {
-		return rankCount, nil
-	} else if _, isSorted, err := r.table.GetValue(sortedPrefix + key); isSorted || err != nil {
-		return rankCount, err
+	r.rankMutex.Lock()
+	defer r.rankMutex.Unlock()
+	var latest []warc.Directives
+	if isNeeded, err := r.loadValue(directivesPrefix+added.URL, &latest); !isNeeded || err != nil {
+		return err
 	}
-	ranks := make([][]byte, rankCount)
-	for index := range ranks {
-		if ranks[index], _, err = r.table.GetValue(formatCandidateKey(key, index)); err != nil {
-			return 0, err
-		}
-	}
-	slices.SortFunc(ranks, bytes.Compare)
-	ranks = slices.CompactFunc(ranks, bytes.Equal)
-	for index, rank := range ranks {
-		err = cmp.Or(err, r.table.SetValue(formatCandidateKey(key, index), rank))
-	}
-	return len(ranks), cmp.Or(err, r.table.SetValue(referencePrefix+key, []byte(strconv.Itoa(len(ranks)))), r.table.SetValue(sortedPrefix+key, nil))
-}
-
-// period is a closed range of dates.
-type period struct{ earliestDate, latestDate time.Time }
-
-var unlimitedPeriod = period{time.Date(0, time.January, 1, 0, 0, 0, 0, time.UTC), time.Date(9999, time.December, 31, 23, 59, 59, 999999999, time.UTC)}
-
-// visitRanks calls visit with the ranks of the originals that have key and a date in dates, the greatest
-// first, until it returns true or an error. It reads a logarithmic number of other ranks.
-func (r *Resolver) visitRanks(key string, dates period, visit func(rank string) (isDone bool, err error)) (isDone bool, err error) {
-	value, _, err := r.table.GetValue(referencePrefix + key)
-	if len(value) == 0 {
-		return false, err
-	}
-	rankCount, getRank := 1, func(int) string { return string(value) }
-	if !warc.DeterminesPayload(key) {
-		rankCount, err = r.sortRanks(key, parseRankCount(value))
-		getRank = func(index int) string {
-			rank, _, readError := r.table.GetValue(formatCandidateKey(key, index))
-			err = cmp.Or(err, readError)
-			return string(rank)
-		}
-	}
-	for _, prefix := range []string{"true ", "false "} {
-		lowerBound, upperBound := prefix+dates.earliestDate.Format(rankDateLayout), prefix+dates.latestDate.Format(rankDateLayout)+"~"
-		for index := sort.Search(rankCount, func(index int) bool { return getRank(index) > upperBound }) - 1; index >= 0; index-- {
-			rank := getRank(index)
-			if err != nil || rank < lowerBound {
-				break
-			} else if isDone, err := visit(rank); isDone || err != nil {
-				return isDone, err
-			}
-		}
-	}
-	return false, err
+	latest = append(latest, added)
+	slices.SortFunc(latest, func(left, right warc.Directives) int {
+		return cmp.Or(right.Date.Compare(left.Date), strings.Compare(left.Fields, right.Fields))
+	})
+	latest = slices.CompactFunc(latest, func(left, right warc.Directives) bool { return left.Fields == right.Fields })
+	return r.storeValue(directivesPrefix+added.URL, latest[:min(len(latest), 2)])
 }
 
 // resolveRevisit returns the revisit itself if it has no original.
@@ -190,8 +103,52 @@ func (r *Resolver) resolveRevisit(stored storedRevisit) (*warc.Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	resolved, err := r.mergeWithOriginal(revisit, stored.Request, warc.ResolveRevisit)
-	return cmp.Or(resolved, revisit), err
+	for _, key := range warc.ListRevisitKeys(revisit) {
+		rank, _, err := r.table.GetValue(referencePrefix + key)
+		if err != nil {
+			return nil, err
+		} else if len(rank) == 0 || string(rank) == ambiguousRank {
+			continue
+		}
+		if resolved, err := r.mergeWithOriginal(revisit, stored.Request, string(rank)); resolved != nil || err != nil {
+			return resolved, err
+		}
+	}
+	return revisit, nil
+}
+
+// mergeWithOriginal returns nil if the original with rank does not determine the response of revisit.
+func (r *Resolver) mergeWithOriginal(
+	revisit *warc.Record, request warc.RequestKinds, rank string,
+) (*warc.Record, error) {
+	original, originalRequest, err := r.loadOriginal(rank)
+	if err != nil {
+		return nil, err
+	}
+	if isOutdated, err := r.hasOutdatedHeader(revisit, original); isOutdated || err != nil {
+		return nil, err
+	}
+	// A response to the same kind of request is invalidated as the revisit's own.
+	isInvalidated := originalRequest != request && isInvalidatedBy(originalRequest, original)
+	resolved, ok := warc.ResolveRevisit(revisit, original, isInvalidated)
+	if !ok {
+		return nil, nil
+	}
+	return resolved, nil
+}
+
+// hasOutdatedHeader reports whether revisit needs the header of original, and a later fetch may have
+// replaced that. A crawler that deduplicates names the record with the body, and not its latest fetch.
+func (r *Resolver) hasOutdatedHeader(revisit, original *warc.Record) (bool, error) {
+	own, named := warc.DescribeDirectives(revisit), warc.DescribeDirectives(original)
+	if own.HasHeader {
+		return false, nil
+	}
+	var latest []warc.Directives
+	_, err := r.loadValue(directivesPrefix+own.URL, &latest)
+	return r.HasUnreadInput || slices.ContainsFunc(latest, func(fetch warc.Directives) bool {
+		return !fetch.Date.Before(named.Date) && fetch.Fields != named.Fields
+	}), err
 }
 
 var converter = warc.NewConverter()
@@ -201,8 +158,12 @@ func isInvalidatedBy(request warc.RequestKinds, original *warc.Record) bool {
 		return false
 	}
 	result, _ := converter.ConvertRecord(original, time.Now()) // Exchange is valid beside an error.
+	if result.Exchange == nil {
+		return false
+	}
+	skipReason, err := result.Exchange.ClassifyResponse(request)
 	// A response with an ambiguous path has no change by which to classify it.
-	return result.SkipReason == warc.SkipAmbiguousURL || result.Exchange != nil && result.Exchange.ClassifyResponse(request) != ""
+	return skipReason != "" || err != nil || result.SkipReason == warc.SkipAmbiguousURL
 }
 
 func (r *Resolver) loadOriginal(rank string) (original *warc.Record, request warc.RequestKinds, err error) {
@@ -213,16 +174,15 @@ func (r *Resolver) loadOriginal(rank string) (original *warc.Record, request war
 	if err != nil {
 		return nil, 0, err
 	}
-	exchange := warc.DescribeExchange(original)
-	if exchange == nil {
-		return original, warc.RequestPage, nil
+	var exchange warc.Exchange
+	if isResponse, err := r.loadValue(pairingPrefix+rank, &exchange); err != nil || !isResponse {
+		return original, warc.RequestPage, err // A resource record has no request.
+	} else if exchange.Request != 0 {
+		return original, exchange.Request, nil
 	}
-	if err := r.loadPairing(rank, exchange); err != nil || exchange.Request != 0 {
-		return original, exchange.Request, err
-	}
-	request, err = r.originalRequests.FindRequest(exchange, r.overrides.AssumesGET)
-	if r.HasUnreadInput && r.originalRequests.FindLinkedRequest(exchange) == 0 {
-		request |= warc.RequestMissing
+	request, err = r.originalRequests.FindRequest(&exchange, r.overrides.AssumesGET)
+	if r.HasUnreadInput && r.originalRequests.FindLinkedRequest(&exchange) == 0 {
+		request |= warc.RequestUnread
 	}
 	return original, request, err
 }

@@ -3,7 +3,6 @@ package revisit
 import (
 	"cmp"
 	"context"
-	"errors"
 	"io"
 
 	"github.com/cutwater/cutwater/crawl/input"
@@ -11,27 +10,9 @@ import (
 	"github.com/cutwater/cutwater/crawl/warc"
 )
 
-// maxRecordsBeforeRequest is where the search of another input ends if it has had no
-// request. A crawler that records requests does so from its first fetch on.
-const maxRecordsBeforeRequest = 100
-
-var errNoRequests = errors.New("input has no request records")
-
-// IndexRequests reads an input for FindRequest. Unless isExhaustive, it adds nothing and reports
-// false if the input starts without requests. No input may be indexed twice.
-func (r *Resolver) IndexRequests(ctx context.Context, reader io.Reader, isExhaustive bool) (isIndexed bool, err error) {
-	recordCount := 0
-	err = r.scanInput(ctx, reader, r.requests, func(_ *warc.Record, exchange *warc.Exchange) (string, error) {
-		isExhaustive = isExhaustive || exchange != nil && exchange.Role == warc.RoleRequest
-		if recordCount++; !isExhaustive && recordCount >= maxRecordsBeforeRequest {
-			return "", errNoRequests
-		}
-		return "", nil
-	})
-	if errors.Is(err, errNoRequests) {
-		return false, nil
-	}
-	return err == nil, err
+// IndexRequests reads an input for FindRequest. No input may be indexed twice.
+func (r *Resolver) IndexRequests(ctx context.Context, reader io.Reader) error {
+	return r.scanInput(ctx, reader, r.requests, func(*warc.Record) (string, error) { return "", nil })
 }
 
 // FindRequest is the input.Options.FindRequest for the inputs that IndexRequests has read.
@@ -54,8 +35,8 @@ type pairedOriginal struct {
 	exchange *warc.Exchange
 }
 
-// visitFunc takes a record and its exchange. If it returns a rank, the result of the record's pairing is stored for it.
-type visitFunc func(*warc.Record, *warc.Exchange) (rank string, err error)
+// visitFunc takes a record. If it returns a rank, the result of the record's pairing is stored for it.
+type visitFunc func(*warc.Record) (rank string, err error)
 
 // inputScan pairs the records of one input.
 type inputScan struct {
@@ -77,7 +58,7 @@ func (r *Resolver) newInputScan(index *pairing.Index, visit visitFunc) *inputSca
 func (s *inputScan) addRecord(record *warc.Record) error {
 	original := pairedOriginal{exchange: warc.DescribeExchange(record)}
 	if s.err == nil {
-		original.rank, s.err = s.visit(record, original.exchange)
+		original.rank, s.err = s.visit(record)
 	}
 	if s.err == nil {
 		s.window.PushItem(original, 0, original.exchange, original.rank != "")
@@ -116,25 +97,13 @@ func (r *Resolver) storePairing(original pairedOriginal) error {
 	r.rankMutex.Lock()
 	defer r.rankMutex.Unlock()
 	combined := *original.exchange
-	if err := r.loadPairing(original.rank, &combined); err != nil {
+	var earlier warc.Exchange
+	if _, err := r.loadValue(pairingPrefix+original.rank, &earlier); err != nil {
 		return err
 	}
-	value := []byte{byte(combined.Request), 0, byte(min(len(combined.ConcurrentIDs), 1))}
-	if combined.ExpectsRequest {
-		value[1] = 1
-	}
-	return r.table.SetValue(pairingPrefix+original.rank, value)
-}
-
-// loadPairing adds the result that storePairing has for rank to exchange.
-func (r *Resolver) loadPairing(rank string, exchange *warc.Exchange) error {
-	value, found, err := r.table.GetValue(pairingPrefix + rank)
-	if found {
-		exchange.Request |= warc.RequestKinds(value[0])
-		exchange.ExpectsRequest = exchange.ExpectsRequest || value[1] != 0
-		if value[2] == 0 {
-			exchange.ConcurrentIDs = nil // It names only metadata records.
-		}
-	}
-	return err
+	combined.Request |= earlier.Request
+	combined.FallbackRequest |= earlier.FallbackRequest
+	combined.ExpectsRequest = combined.ExpectsRequest || earlier.ExpectsRequest
+	combined.NamesItsRequest = combined.NamesItsRequest || earlier.NamesItsRequest
+	return r.storeValue(pairingPrefix+original.rank, combined)
 }

@@ -2,16 +2,16 @@
 // their originals: the records whose content they repeat, wherever those are in the set.
 //
 // A first pass over the inputs ingests everything else and collects the revisits. Only if
-// there are any, a second pass picks out their originals, and a third those of the earlier
-// revisits that a 304 confirms, unless the second had their keys. The package also indexes the
+// there are any, a second pass picks out their originals. The package also indexes the
 // requests of a set of files. State that grows with the input is in temporary files.
 // For a pipe or upload, those hold all pages, other text and request headers, compressed, in up
 // to half of the free space. Past that, only an input that has revisits of pages fails.
 package revisit
 
 import (
+	"bytes"
 	"context"
-	"encoding/json"
+	"encoding/gob"
 	"fmt"
 	"io"
 	"sync"
@@ -27,27 +27,16 @@ import (
 const (
 	// revisitPrefix and a sequence number map to a storedRevisit.
 	revisitPrefix = "r"
-	// referencedPrefix and a key of warc.ListRevisitKeys are present if a deferred revisit has that key,
-	// or a record that a deferred 304 may confirm. So is the warc.GetRevisitListKey of that 304.
-	referencedPrefix = "n"
-	// referencePrefix and such a key map to the greatest rank among the originals with
-	// that key, or to their number unless the key determines the payload.
+	// referencePrefix and a key of warc.ListRevisitKeys are present if a deferred revisit has that key.
+	// The value is empty, or the greatest rank among the originals with the key, or ambiguousRank.
 	referencePrefix = "k"
-	// candidatePrefix, an index below that number and the key map to a rank.
-	candidatePrefix = "c"
-	// sortedPrefix and the key are present once those ranks ascend and are distinct.
-	sortedPrefix = "s"
-	// filteredPrefix and a key of filterRevisitList are present once its ranks are stored.
-	filteredPrefix = "f"
-	// pairingPrefix and a rank map to the Request and ExpectsRequest of that original's warc.Exchange.
+	// directivesPrefix and a URL are present if a deferred revisit of that URL needs the header of its
+	// original. The value is empty, or that of addDirectives.
+	directivesPrefix = "d"
+	// pairingPrefix and a rank map to that original's warc.Exchange.
 	pairingPrefix = "m"
 	// originalPrefix and a rank map to a WARC record.
 	originalPrefix = "o"
-	// intermediatePrefix and the rank of an intermediate record map to the SHA-256 of its resolved
-	// block and then its resolved header. The value is empty if it has no original.
-	intermediatePrefix = "i"
-	// blockPrefix and that hash map to the block.
-	blockPrefix = "b"
 )
 
 type storedRevisit struct {
@@ -61,15 +50,14 @@ type storedRevisit struct {
 // file until it needs one. Its phases are in this order:
 //
 //  1. AddRevisit, the streams of RetainStream, IndexRequests, FindRequest and FindLinkedRequest, concurrently.
-//  2. SearchOriginals. If every revisit of the inputs was added, one call of FindOriginals for
-//     each input that can be read again may replace it.
+//  2. FindOriginals, for each input that can be read again, concurrently.
 //  3. ReadRecords.
 //
 // Close may be called at any time, and makes the calls in progress fail. A failure of a
 // temporary file wraps input.ErrTemporaryFile.
 type Resolver struct {
-	// HasUnreadInput may be set before phase 3. A revisit then takes only the original that it
-	// names, whose request counts as missing unless an ID links the two. A 304 takes none.
+	// HasUnreadInput may be set before phase 3. A revisit then takes only a body, and only by its
+	// digest or from a response that an ID links to its request.
 	HasUnreadInput bool
 
 	overrides input.Overrides
@@ -78,16 +66,15 @@ type Resolver struct {
 	table                      tempfile.Table
 	spool                      tempfile.Spool
 	revisitCount, streamCount  atomic.Int64
-	// hasNewKeys is set if the current pass may have missed the original of an intermediate record.
-	hasNewKeys atomic.Bool
-	isSearched bool
+	// needsDirectives reports that the table has a key with directivesPrefix.
+	needsDirectives atomic.Bool
 	// rankMutex makes the comparison and replacement of a rank or a request kind atomic.
 	rankMutex sync.Mutex
 }
 
 // NewResolver returns a Resolver for inputs that are read with overrides.
 func NewResolver(overrides input.Overrides) *Resolver {
-	return &Resolver{overrides: overrides, requests: pairing.NewIndex(), originalRequests: pairing.NewIndex()}
+	return &Resolver{overrides: overrides, requests: pairing.NewIndex(nil), originalRequests: pairing.NewIndex(nil)}
 }
 
 // ReadStream is input.ReadRecords for a set of one input. It delivers the revisits of
@@ -103,9 +90,6 @@ func ReadStream(ctx context.Context, reader io.Reader, budget *input.Budget, ove
 		}
 		return handle(record)
 	})
-	if err == nil {
-		err = resolver.SearchOriginals(ctx, func() error { return nil })
-	}
 	if err != nil {
 		return err
 	}
@@ -114,20 +98,21 @@ func ReadStream(ctx context.Context, reader io.Reader, budget *input.Budget, ove
 
 // AddRevisit defers record, whose Revisit is set. inputIndex is the caller's name for its input.
 func (r *Resolver) AddRevisit(inputIndex int, record input.Record) error {
-	keys := warc.ListRevisitKeys(record.Revisit)
-	if warc.IsNotModified(record.Revisit) {
-		keys = append(keys, warc.GetRevisitListKey(record.Revisit))
+	var keys []string
+	for _, key := range warc.ListRevisitKeys(record.Revisit) {
+		keys = append(keys, referencePrefix+key)
+	}
+	if directives := warc.DescribeDirectives(record.Revisit); !directives.HasHeader {
+		keys = append(keys, directivesPrefix+directives.URL)
+		r.needsDirectives.Store(true)
 	}
 	for _, key := range keys {
-		if err := r.table.SetValue(referencedPrefix+key, nil); err != nil {
+		if err := r.table.SetValue(key, nil); err != nil {
 			return err
 		}
 	}
-	value, err := json.Marshal(storedRevisit{inputIndex, record.Position, record.Revisit.AppendTo(nil), record.Request})
-	if err != nil {
-		return err
-	}
-	return r.table.SetValue(formatRevisitKey(r.revisitCount.Add(1)-1), value)
+	stored := storedRevisit{inputIndex, record.Position, record.Revisit.AppendTo(nil), record.Request}
+	return r.storeValue(formatRevisitKey(r.revisitCount.Add(1)-1), stored)
 }
 
 // HasRevisits reports whether AddRevisit was called. If not, the later phases are needless.
@@ -135,22 +120,6 @@ func (r *Resolver) HasRevisits() bool { return r.revisitCount.Load() > 0 }
 
 // GetError returns the failure of a temporary file after which no revisit can be resolved.
 func (r *Resolver) GetError() error { return r.table.GetError() }
-
-// SearchOriginals reads the inputs once, or twice if a 304 depends on a revisit that was not added.
-// readInputs must call FindOriginals for each input that can be read again, and may do so concurrently.
-func (r *Resolver) SearchOriginals(ctx context.Context, readInputs func() error) error {
-	for r.HasRevisits() && !r.isSearched {
-		r.originalRequests.Close()
-		r.originalRequests = pairing.NewIndex() // It must count each record once.
-		if err := readInputs(); err != nil {
-			return err
-		} else if err := r.findRetainedOriginals(ctx); err != nil {
-			return err
-		}
-		r.isSearched = !r.hasNewKeys.Swap(false)
-	}
-	return nil
-}
 
 // FindOriginals reads an input for the records that the revisits refer to.
 func (r *Resolver) FindOriginals(ctx context.Context, reader io.Reader) error {
@@ -162,10 +131,8 @@ func (r *Resolver) FindOriginals(ctx context.Context, reader io.Reader) error {
 func (r *Resolver) ReadRecords(ctx context.Context, budget *input.Budget, handle func(inputIndex int, record input.Record) error) error {
 	if !r.HasRevisits() {
 		return nil
-	} else if !r.isSearched {
-		if err := r.findRetainedOriginals(ctx); err != nil {
-			return err
-		}
+	} else if err := r.findRetainedOriginals(ctx); err != nil {
+		return err
 	}
 	// The resolved records form a WARC stream, so that they are parsed like any other.
 	reader, writer := io.Pipe()
@@ -213,17 +180,33 @@ func (r *Resolver) writeResolved(writer io.Writer) error {
 }
 
 func (r *Resolver) loadRevisit(sequenceNumber int64) (revisit storedRevisit, err error) {
-	value, _, err := r.table.GetValue(formatRevisitKey(sequenceNumber))
-	if err == nil {
-		err = json.Unmarshal(value, &revisit)
-	}
+	_, err = r.loadValue(formatRevisitKey(sequenceNumber), &revisit)
 	return revisit, err
+}
+
+func (r *Resolver) storeValue(key string, value any) error {
+	var encoded bytes.Buffer
+	if err := gob.NewEncoder(&encoded).Encode(value); err != nil {
+		return err
+	}
+	return r.table.SetValue(key, encoded.Bytes())
+}
+
+// loadValue leaves target unchanged if the value of key is absent or empty.
+func (r *Resolver) loadValue(key string, target any) (found bool, err error) {
+	value, found, err := r.table.GetValue(key)
+	if len(value) > 0 {
+		err = gob.NewDecoder(bytes.NewReader(value)).Decode(target)
+	}
+	return found, err
 }
 
 // Close deletes the temporary files.
 func (r *Resolver) Close() {
 	r.table.Close()
 	r.spool.Close()
+	r.requests.Close()
+	r.originalRequests.Close()
 }
 
 func formatRevisitKey(sequenceNumber int64) string {

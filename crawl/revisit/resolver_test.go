@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/input"
 	"github.com/cutwater/cutwater/crawl/internal/tempfile"
 )
@@ -28,6 +29,8 @@ const (
 	notModifiedField = "WARC-Profile: http://netpreserve.org/warc/1.0/revisit/server-not-modified\r\n"
 	sameURLField     = "WARC-Target-URI: https://example.com/old/\r\n"
 	referenceFields  = "WARC-Refers-To-Target-URI: https://example.com/old/\r\nWARC-Refers-To-Date: 2020-01-01T00:00:00Z\r\n"
+
+	watStatus = `"Response-Message":{"Status":"200"}`
 
 	resolvedPage = "live /new/ 01-03 /new/link"
 	unresolved   = "revisit_unresolved"
@@ -65,12 +68,18 @@ func readFileOutcomes(t *testing.T, content string) (map[int64]string, error) {
 	return outcomes, ReadStream(t.Context(), strings.NewReader(content), nil, input.Overrides{}, func(record input.Record) error {
 		require.NotContains(t, outcomes, record.Position.RecordNumber)
 		outcomes[record.Position.RecordNumber] = formatOutcome(record)
+		if strings.HasPrefix(crawl.GetReason(record.Err), "request_") {
+			return nil
+		}
 		return record.Err
 	})
 }
 
 func formatOutcome(record input.Record) string {
 	outcome := record.SkipReason
+	if record.Err != nil {
+		return crawl.GetReason(record.Err)
+	}
 	if change := record.Change; change != nil {
 		outcome = []string{"", "deleted ", "redirect ", "live ", "not modified "}[change.Kind] + change.URL + change.FetchedAt.Format(" 01-02 ") + change.RedirectTo
 		for _, link := range change.Links {
@@ -98,9 +107,7 @@ func TestRevisitsResolveInEitherOrder(t *testing.T) {
 		"digest":                     {byDigest, []string{page}, resolvedPage},
 		"digest in base 16":          {formatRevisit("WARC-Payload-Digest: SHA-1:e43a811e996f46374ba559c57e5eab321f1fda26\r\n", htmlHeader), []string{page}, resolvedPage},
 		"URL and second":             {formatRevisit(referenceFields, htmlHeader), []string{page, redirect}, resolvedPage},
-		"no HTTP header":             {formatRevisit(digestField, ""), []string{page}, resolvedPage},
-		"no HTTP header, of a 404":   {formatRevisit(digestField, ""), []string{formatOriginal("", "HTTP/1.1 404\r\nContent-Type: text/plain\r\n\r\nno")}, "deleted /new/ 01-03 "},
-		"304 with an entity tag":     {formatRevisit(notModifiedField+sameURLField+otherDigestField+"WARC-Etag: \"1\"\r\n", notModified), []string{page, redirect}, "live /old/ 01-03 /old/link"},
+		"no HTTP header":             {formatRevisit(referenceFields, ""), []string{page}, resolvedPage},
 		"own robots header":          {formatRevisit(digestField, addField("X-Robots-Tag: nofollow")), []string{page}, resolvedPage + " nofollow"},
 		"compressed original":        {byDigest, []string{formatOriginal("", addField("Content-Encoding: gzip")+compressMembers(t, pageBody))}, resolvedPage},
 		"original with status 404":   {byDigest, []string{formatOriginal("", "HTTP/1.1 404\r\n\r\n"+pageBody)}, resolvedPage},
@@ -113,11 +120,19 @@ func TestRevisitsResolveInEitherOrder(t *testing.T) {
 		"404":                        {formatRevisit(digestField, "HTTP/1.1 404\r\nContent-Length: 9\r\n\r\n"), []string{page}, "deleted /new/ 01-03 "},
 		"301":                        {formatRevisit(otherDigestField, "HTTP/1.1 301\r\nLocation: /moved\r\n\r\n"), []string{redirect}, "redirect /new/ 01-03 /moved"},
 		"image":                      {formatRevisit("", "HTTP/1.1 200\r\nContent-Type: image/gif\r\n\r\n"), nil, "non_html"},
+		"no HTTP header, of a 404": {
+			formatRevisit(sameURLField+referenceFields, ""), []string{formatOriginal("", "HTTP/1.1 404\r\n\r\nno")},
+			"deleted /old/ 01-03 ",
+		},
+		"304": {
+			formatRevisit(notModifiedField+sameURLField+otherDigestField+referenceFields, notModified),
+			[]string{page, redirect}, "live /old/ 01-03 /old/link",
+		},
 		"POST": {
 			formatRevisit("WARC-Record-ID: <urn:post>\r\n"+digestField, htmlHeader),
 			[]string{page, formatRecord("WARC-Type: request\r\nWARC-Concurrent-To: <urn:post>\r\n", "POST /new/ HTTP/1.1\r\n\r\n")}, "non_get",
 		},
-		"WAT": {formatWAT("revisit", "/new/", "03", ""), []string{
+		"WAT": {formatWAT("revisit", "/new/", "03", watStatus), []string{
 			formatWAT("response", "/old/", "01", `"Response-Message":{"Status":"200"},"HTML-Metadata":{"Links":[{"path":"A@/href","url":"link"}]}`),
 		}, resolvedPage},
 	} {
@@ -132,60 +147,12 @@ func TestRevisitsResolveInEitherOrder(t *testing.T) {
 	}
 }
 
-// formatFetch returns a response of /old/ on day, and after it a request with requestLine.
-func formatFetch(day int, requestLine, block string) string {
-	recordID := fmt.Sprintf("<urn:%d:%.3s>\r\n", day, requestLine)
-	fields := fmt.Sprintf("WARC-Date: 2020-01-%02dT00:00:00Z\r\n%s", day, sameURLField)
-	return formatRecord("WARC-Type: response\r\nWARC-Record-ID: "+recordID+fields, block) +
-		formatRecord("WARC-Type: request\r\nWARC-Concurrent-To: "+recordID+fields, requestLine+"\r\n\r\n")
-}
-
 // readRevisitOutcome returns the outcome of revisit, which is the first record, among others.
 func readRevisitOutcome(t *testing.T, revisit string, others ...string) string {
 	t.Helper()
 	outcomes, err := readOutcomes(t, revisit+strings.Join(others, ""))
 	require.NoError(t, err)
 	return outcomes[1]
-}
-
-func TestNotModifiedConfirmsLatestCompleteAnswerToGET(t *testing.T) {
-	const get, validator = "GET /old/ HTTP/1.1", "Last-Modified: Wed, 01 Jan 2020 00:00:00 GMT\r\n"
-	formatPage := func(fields, path string) string {
-		return "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n" + validator + fields + "\r\n<a href=/" + path + ">"
-	}
-	revisit := formatRevisit(notModifiedField+sameURLField+"WARC-Date: 2020-01-20T00:00:00Z\r\n", "HTTP/1.1 304\r\nETag: \"1\"\r\n"+validator+"\r\n")
-	others := []string{
-		formatFetch(10, get, formatPage("", "latest")),
-		formatFetch(11, "HEAD /old/ HTTP/1.1", formatPage("", "head")),
-		formatFetch(12, get+"\r\nX-Requested-With: XMLHttpRequest", formatPage("", "fragment")),
-		formatFetch(13, get, formatPage("Content-Length: 99\r\n", "cut")),
-		formatFetch(14, get, "HTTP/1.1 404\r\n"+validator+"\r\n"),
-		formatFetch(15, get, formatPage("ETag: \"2\"\r\n", "variant")),
-		formatOriginal("WARC-Date: 2020-01-16T00:00:00Z\r\nWARC-Concurrent-To: <urn:absent>\r\n", formatPage("", "unknown-method")),
-		formatFetch(21, get, formatPage("", "later")),
-	}
-	require.Equal(t, unresolved, readRevisitOutcome(t, revisit, others[1:]...))
-	for day := 1; day < 10; day++ {
-		others = append(others, formatFetch(day, get, formatPage("", "earlier")))
-	}
-	for range 2 {
-		require.Equal(t, "live /old/ 01-20 /latest", readRevisitOutcome(t, revisit, others...))
-		slices.Reverse(others)
-	}
-}
-
-func TestNotModifiedConfirmsNoResponseThatMayAnswerPOST(t *testing.T) {
-	const fields = sameURLField + "WARC-Date: 2020-01-01T00:00:00Z\r\n"
-	formatRequest := func(method string) string {
-		return formatRecord("WARC-Type: request\r\n"+fields, method+" /old/ HTTP/1.1\r\n\r\n")
-	}
-	revisit := formatRevisit("WARC-Record-ID: <urn:revisit>\r\n"+notModifiedField+sameURLField+"WARC-Etag: 1\r\n", notModified) +
-		formatRecord("WARC-Type: request\r\nWARC-Concurrent-To: <urn:revisit>\r\n", "GET /old/ HTTP/1.1\r\n\r\n")
-	earlier, original := formatOriginal("", htmlHeader), formatOriginal("", "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\nETag: 1\r\n\r\n"+pageBody)
-	for method, expected := range map[string]string{"GET": "live /old/ 01-03 /old/link", "POST": unresolved} {
-		others := []string{earlier, formatOriginal("WARC-Target-URI: https://example.com/other\r\n", htmlHeader), formatRequest("GET"), earlier, formatRequest(method), original, formatRequest("GET")}
-		require.Equal(t, expected, readRevisitOutcome(t, revisit, others...), method)
-	}
 }
 
 func TestDigestOfEmptyBodyIdentifiesNoOriginal(t *testing.T) {
@@ -234,7 +201,8 @@ func TestOtherSiteCannotChangePageThroughItsRevisit(t *testing.T) {
 		"HTTP/1.1 200\r\nContent-Type: application/pdf\r\n\r\n":                                     unresolved,
 		"HTTP/1.1 200\r\nContent-Type: text/html\r\nRefresh: 0; url=https://other.example/\r\n\r\n": unresolved,
 	} {
-		require.Equal(t, expected, readRevisitOutcome(t, formatRevisit(digestField, ""), formatOriginal(otherSite, header+pageBody)), header)
+		original := formatOriginal("WARC-Record-ID: <urn:1>\r\n"+otherSite, header+pageBody)
+		require.Equal(t, expected, readRevisitOutcome(t, formatRevisit(formatIDReference(1), ""), original), header)
 	}
 	var compressed bytes.Buffer
 	writer := gzip.NewWriter(&compressed)
@@ -251,9 +219,9 @@ func TestResponseWithAmbiguousPathIsOriginalOfOtherURL(t *testing.T) {
 	for _, records := range []string{
 		formatRevisit("WARC-Refers-To: <urn:page>\r\n", htmlHeader) + original,
 		formatRevisit(digestField, htmlHeader) + original,
-		formatRevisit(digestField, "") + original,
+		formatRevisit("WARC-Refers-To: <urn:page>\r\n", "") + original,
 		formatRevisit("WARC-Refers-To-Target-URI: https://example.com/x/%2e%2e/old/\r\n"+referenceFields, htmlHeader) + original,
-		formatWAT("revisit", "/new/", "03", "") +
+		formatWAT("revisit", "/new/", "03", watStatus) +
 			formatWAT("response", "/%2e/old/", "01", `"Response-Message":{"Status":"200"},"HTML-Metadata":{"Links":[{"path":"A@/href","url":"link"}]}`),
 	} {
 		outcomes, err := readOutcomes(t, records)
@@ -273,9 +241,8 @@ func TestRecordWithAmbiguousPathIsNoCaptureOfNormalizedURL(t *testing.T) {
 	plain := formatOriginal("", header+pageBody)
 	ambiguous := formatOriginal("WARC-Record-ID: <urn:ambiguous>\r\nWARC-Date: 2020-01-01T00:00:00.9Z\r\n"+ambiguousURLField, header+"<a href=other>")
 	for _, revisit := range []string{
-		formatRevisit(sameURLField+notModifiedField+"WARC-Etag: 1\r\n", notModified),
-		formatRevisit(sameURLField+notModifiedField+"WARC-Etag: 1\r\nWARC-Refers-To: <urn:ambiguous>\r\n", notModified),
-		formatRevisit(sameURLField+digestField, notModified),
+		formatRevisit(sameURLField+notModifiedField+referenceFields, notModified),
+		formatRevisit(sameURLField+notModifiedField+referenceFields+"WARC-Refers-To: <urn:ambiguous>\r\n", notModified),
 		formatRevisit(sameURLField+referenceFields, ""),
 	} {
 		require.Equal(t, unresolved, readRevisitOutcome(t, revisit, ambiguous), revisit)
@@ -309,7 +276,7 @@ func TestStreamKeepsTextOfAnyTypeForRevisits(t *testing.T) {
 }
 
 func TestRequestOfScriptInvalidatesResolvedRevisit(t *testing.T) {
-	revisit := formatRevisit("WARC-Record-ID: <urn:revisit>\r\n"+digestField, "")
+	revisit := formatRevisit("WARC-Record-ID: <urn:revisit>\r\n"+sameURLField+referenceFields, "")
 	for _, field := range []string{"X-Requested-With: XMLHttpRequest", "Sec-Fetch-Mode: cors"} {
 		request := formatRecord("WARC-Type: request\r\nWARC-Concurrent-To: <urn:revisit>\r\n", "GET /new/ HTTP/1.1\r\n"+field+"\r\n\r\n")
 		for block, expected := range map[string]string{

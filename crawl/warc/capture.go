@@ -44,6 +44,9 @@ type capture struct {
 	// response is nil if skipReason is set, and for a revisit without an HTTP header.
 	response *response
 
+	// hasUnknownType is set if the record or its WAT envelope is too damaged to state a type.
+	hasUnknownType bool
+
 	isWAT bool
 	// watPage is nil if the generator did not parse the body.
 	watPage *watPage
@@ -57,7 +60,7 @@ func parseCapture(record *Record) (*capture, error) {
 		result.header = header(envelope.WARCHeader)
 	}
 	result.recordType, result.payloadDigest = strings.ToLower(result.header.getValue("WARC-Type")), result.header.getValue("WARC-Payload-Digest")
-	result.skipReason = result.classifyHeader()
+	result.skipReason, result.hasUnknownType = result.classifyHeader(), err != nil || result.recordType == ""
 	switch {
 	case err != nil:
 		return result, err

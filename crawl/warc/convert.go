@@ -34,8 +34,6 @@ const (
 	SkipIncomplete        = "incomplete_fetch"
 	SkipNonGET            = "non_get"
 	SkipScripted          = "script_request"
-	SkipMissingRequest    = "request_missing"
-	SkipAmbiguousRequest  = "request_ambiguous"
 	SkipUnparsedWATPage   = "wat_without_html_metadata"
 )
 

@@ -41,12 +41,12 @@
 //
 //   - A revisit whose HTTP header shows a redirect, 404, 410 or a type other than HTML counts as
 //     that response.
-//   - A 304 confirms only a complete 200 or 203: the latest up to its date that has its ETag,
-//     Last-Modified or payload, and responded to a GET of the page. That may be a revisit. If the
-//     304 names its original, only that record and later revisits of the 304's URL count.
-//   - A revisit with a 304 or no HTTP header takes its header from the original. The digest of an
-//     empty body identifies none, and an original of another host must be a page without Refresh,
-//     X-Robots-Tag or Link. No fetch of another date replaces an absent record that it names.
+//   - Any other revisit with its own header takes only a body: that of the record that it names by
+//     ID, of any record with its payload digest, or of the only fetch with the URL and date that it names.
+//   - A revisit with a 304 or no HTTP header takes the whole response that it names by ID, or by URL
+//     and date. That must answer a GET, and not contradict the revisit's digest or ETag. An original
+//     of another URL must be a page without Refresh, X-Robots-Tag or Link.
+//   - A 304 confirms only a complete 200 or 203.
 //   - A revisit with an empty original, whose own header announces a body or chunks, is an
 //     incomplete_fetch.
 //   - A binary payload keeps the type of its original. The revisit's own request applies to the

@@ -16,17 +16,31 @@ const (
 	RoleResponse Role = iota
 	// RoleRequest is that of an intact request.
 	RoleRequest
-	// RoleDamage stands for a range of the input that is not read.
-	RoleDamage
-	// RoleDamagedRequest is RoleDamage for a range that starts with a request.
-	RoleDamagedRequest
 	// RoleWarcinfo starts a file, also within a concatenation.
 	RoleWarcinfo
-	// RoleUnknownDamage is RoleDamage for a range that may start with a request.
+	// RoleDamage stands for one record that is not read, and is no request. All later roles are damage too.
+	RoleDamage
+	// RoleLongDamage stands for an unread range that starts with such a record, and may contain others.
+	RoleLongDamage
+	// RoleDamagedRequest stands for an unread range that starts with a request.
+	RoleDamagedRequest
+	// RoleUnknownDamage stands for an unread range that may start with a request.
 	RoleUnknownDamage
-	// RoleMetadata is that of a record which a response may name, although it is no request.
-	RoleMetadata
+	// RoleUnreadInput stands for an input or a ZIP entry that is not recognized, and may be WARC.
+	RoleUnreadInput
 )
+
+// damageTypeByRole has the WARC-Type of each record of NewDamageRecord.
+var damageTypeByRole = map[Role]string{
+	RoleDamage: "cutwater-damage", RoleLongDamage: "cutwater-long-damage", RoleDamagedRequest: "cutwater-damaged-request",
+	RoleUnknownDamage: "cutwater-unknown-damage", RoleUnreadInput: "cutwater-unread-input",
+}
+
+// NewDamageRecord returns a record that stands for unread input among the intact records. Its
+// DescribeExchange has role.
+func NewDamageRecord(role Role) *Record {
+	return newRecord(header{{"WARC-Type", damageTypeByRole[role]}}, nil)
+}
 
 // Exchange has the fields of a record by which requests and responses are paired.
 type Exchange struct {
@@ -43,8 +57,14 @@ type Exchange struct {
 
 	// The remaining fields describe a response.
 
+	IsRevisit bool
 	// ExpectsRequest is set by pairing if its file shows that a request may have been recorded for it.
 	ExpectsRequest bool
+	// NamesItsRequest is set by pairing if its writer links each response, so that no other request is its own.
+	NamesItsRequest bool
+	// FallbackRequest is set by pairing to the kinds of the requests that an ID links to it, but that
+	// have another URL or another response. It applies if its own URL has no unlinked request.
+	FallbackRequest RequestKinds
 	// ChangesPage is set if it replaces or deletes a page.
 	ChangesPage bool
 	// IsOtherDocument is set if its change says that its URL is not HTML.
@@ -59,12 +79,19 @@ type Exchange struct {
 // has none. It parses no page.
 func DescribeExchange(record *Record) *Exchange {
 	capture, _ := parseCapture(record) // The header is valid in any case.
+	for role, recordType := range damageTypeByRole {
+		if capture.recordType == recordType {
+			return &Exchange{Role: role}
+		}
+	}
 	return capture.getExchange(record, Result{})
 }
 
 func (c *capture) getExchange(record *Record, result Result) *Exchange {
 	var exchange *Exchange
 	switch {
+	case c.hasUnknownType:
+		return &Exchange{Role: RoleUnknownDamage}
 	case c.recordType == typeWarcinfo:
 		exchange = &Exchange{Role: RoleWarcinfo, IsFromWget: wgetWarcinfoPattern.Match(record.block)}
 	case c.recordType == typeRequest && record.IsCorrupt():
@@ -73,8 +100,7 @@ func (c *capture) getExchange(record *Record, result Result) *Exchange {
 		exchange = &Exchange{Role: RoleRequest, Request: c.classifyRequest()}
 	case (c.recordType == typeResponse || c.recordType == typeRevisit) && c.skipReason != SkipNonHTTP:
 		exchange = &Exchange{Role: RoleResponse, MayLackStart: c.mayLackStart(), IsFragment: result.isFragment}
-	case c.recordType == typeMetadata:
-		return &Exchange{Role: RoleMetadata, RecordID: strings.Clone(c.header.getURI("WARC-Record-ID"))}
+		exchange.IsRevisit = c.recordType == typeRevisit
 	default:
 		return nil
 	}

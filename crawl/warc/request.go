@@ -1,11 +1,12 @@
 package warc
 
 import (
-	"cmp"
 	"net/http"
 	"regexp"
 	"strconv"
 	"strings"
+
+	"github.com/cutwater/cutwater/crawl"
 )
 
 // RequestKinds is a set of the kinds of request that a response may answer. A greater kind
@@ -26,6 +27,8 @@ const (
 	RequestNonGET
 	// RequestMissing was recorded, but is not in the input.
 	RequestMissing
+	// RequestUnread may be in a part of the input that is damaged or not recognized.
+	RequestUnread
 )
 
 // wgetWarcinfoPattern matches the warcinfo block of GNU Wget and its forks.
@@ -68,27 +71,40 @@ func isFragment(document []byte) bool {
 }
 
 // ClassifyResponse returns the reason to skip the response e, which may answer a request of any of
-// kinds, or "" if it is valid for all of them.
-func (e *Exchange) ClassifyResponse(kinds RequestKinds) (skipReason string) {
-	isAccepted := false
-	for kind := RequestPage; kind <= RequestMissing; kind <<= 1 {
-		if kinds&kind != 0 {
-			reason := e.getSkipReason(kind)
-			skipReason, isAccepted = cmp.Or(reason, skipReason), isAccepted || reason == ""
+// kinds, or "" if it is valid. It returns a *crawl.RejectionError if e would change a page for some
+// of the possible requests, and not for others.
+func (e *Exchange) ClassifyResponse(kinds RequestKinds) (skipReason string, err error) {
+	isAccepted := kinds&(RequestMissing|RequestUnread) != 0
+	for kind := RequestPage; kind <= RequestNonGET; kind <<= 1 {
+		if reason := e.getSkipReason(kind); kinds&kind != 0 && reason == "" {
+			isAccepted = true
+		} else if kinds&kind != 0 {
+			skipReason = reason
 		}
 	}
-	if isAccepted && skipReason != "" && skipReason != SkipMissingRequest {
-		return SkipAmbiguousRequest
+	const hint = "; --assume-get accepts it"
+	switch {
+	case !isAccepted:
+		return skipReason, nil
+	case !e.ChangesPage:
+		return "", nil
+	case kinds&RequestMissing != 0:
+		return "", crawl.NewRejection(crawl.ReasonMissingRequest,
+			"the method is unknown, since the request of this response is not in the input"+hint)
+	case kinds&RequestUnread != 0:
+		return "", crawl.NewRejection(crawl.ReasonMissingRequest,
+			"the method is unknown, since the request of this response may be in damaged or unrecognized input"+hint)
+	case skipReason != "":
+		return "", crawl.NewRejection(crawl.ReasonAmbiguousRequest,
+			"no ID links this response to a request, and its URL has one for which it would be skipped as %s"+hint, skipReason)
 	}
-	return skipReason
+	return "", nil
 }
 
 func (e *Exchange) getSkipReason(kind RequestKinds) string {
 	switch {
 	case kind == RequestNonGET:
 		return SkipNonGET
-	case kind == RequestMissing && e.ChangesPage:
-		return SkipMissingRequest
 	case kind == RequestResumed && e.MayLackStart:
 		return SkipIncomplete
 	case (kind == RequestScripted || kind == RequestFragment) && e.IsOtherDocument:

@@ -35,7 +35,9 @@ func TestRequestsThatInvalidateResponse(t *testing.T) {
 		{watRequest, "text/html", "{}", SkipNonGET},
 	} {
 		response := formatRecord(pageFields, "HTTP/1.1 200 OK\r\nContent-Type: "+testCase.contentType+"\r\n\r\n"+testCase.body)
-		require.Equal(t, testCase.expected, convertToExchange(t, response).ClassifyResponse(convertToExchange(t, testCase.request).Request), testCase)
+		skipReason, err := convertToExchange(t, response).ClassifyResponse(convertToExchange(t, testCase.request).Request)
+		require.NoError(t, err)
+		require.Equal(t, testCase.expected, skipReason, testCase)
 	}
 }
 
@@ -52,6 +54,8 @@ func TestAnswerToResumedDownloadNeedsItsWholeLength(t *testing.T) {
 		response := strings.Replace(testCase.response, "\r\n", "\r\nContent-Type: text/html\r\n", 1)
 		record, err := NewReader(strings.NewReader(formatRecord(pageFields, "HTTP/1.1 "+response))).ReadRecord()
 		require.NoError(t, err)
-		require.Equal(t, testCase.expected, DescribeExchange(record).ClassifyResponse(request.Request), testCase)
+		skipReason, err := DescribeExchange(record).ClassifyResponse(request.Request)
+		require.NoError(t, err)
+		require.Equal(t, testCase.expected, skipReason, testCase)
 	}
 }

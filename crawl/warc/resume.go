@@ -135,9 +135,6 @@ func (r *Reader) peekEnvelopeID(fields header, knownIDs []string) bool {
 	return slices.ContainsFunc(listEnvelopeIDs(record), func(recordID string) bool { return slices.Contains(knownIDs, recordID) })
 }
 
-// IsDamagedRequest reports whether the damage that was met last starts with the header of a request.
-func (r *Reader) IsDamagedRequest() bool { return r.GetDamageRole() == RoleDamagedRequest }
-
 // GetDamageRole returns the Role of the damage that was met last.
 func (r *Reader) GetDamageRole() Role {
 	return (&Record{header: r.authenticator.damaged}).GetDamageRole()

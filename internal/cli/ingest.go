@@ -204,12 +204,9 @@ func ingestFiles(ctx context.Context, connection *connection, arguments []string
 		return err
 	}
 	if count := summary.SkippedByReason[warc.SkipUnresolvedRevisit]; count > 0 {
-		connection.stderr.printLine("%s: the content of %s is in none of these files, so those pages may be stale or missing; "+
-			"ingest them again together with the files of the earlier crawls", warc.SkipUnresolvedRevisit, formatCount(count, "revisit record"))
-	}
-	if count := summary.SkippedByReason[warc.SkipMissingRequest]; count > 0 {
-		connection.stderr.printLine("%s: no request was found for %s of a crawl that records requests, so the method is unknown; "+
-			"ingest all files of the crawl in one command, or pass --assume-get", warc.SkipMissingRequest, formatCount(count, "response"))
+		connection.stderr.printLine("%s: these files do not determine the content of %s, "+
+			"so those pages may be stale or missing; ingest them again together with the files of the earlier crawls",
+			warc.SkipUnresolvedRevisit, formatCount(count, "revisit record"))
 	}
 
 	printErr := connection.printResult(summary, func(rows table) { addIngestRows(rows, summary) })

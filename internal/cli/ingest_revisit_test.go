@@ -72,13 +72,13 @@ func TestCheckpointKeepsRevisitsPendingUntilTheyAreCommitted(t *testing.T) {
 	gateway.requireInlinkCount(t, 1+revisitCount)
 }
 
-func TestPartitionFollowsNotModifiedThroughRevisitOfOtherPartition(t *testing.T) {
+func TestPartitionResolvesNotModifiedAndRevisitAgainstOtherPartition(t *testing.T) {
 	t.Parallel()
 	gateway := startIndex(t)
 	original, revisit := formatDeduplicatedCrawl(1)
-	revisit = strings.Replace(revisit, "WARC-Date", "WARC-Record-ID: <urn:revisit>\r\nWARC-Date", 1)
+	original = strings.Replace(original, "WARC-Date", "WARC-Record-ID: <urn:original>\r\nWARC-Date", 1)
 	notModified := strings.Replace(formatWARCRecord("revisit", "https://copy.example/0", "HTTP/1.1 304 Not Modified\r\n\r\n"),
-		"WARC-Date", "WARC-Refers-To: <urn:revisit>\r\nWARC-Date", 1)
+		"WARC-Date", "WARC-Refers-To: <urn:original>\r\nWARC-Date", 1)
 	paths := []string{writeInputFile(t, "a.warc", original), writeInputFile(t, "b.warc", revisit), writeInputFile(t, "c.warc", notModified)}
 	for index := range 16 {
 		result := gateway.requireSuccess(t, append([]string{"ingest", "--json", "--partition", fmt.Sprintf("%d/16", index+1)}, paths...)...)

@@ -12,9 +12,8 @@ import (
 	"github.com/cutwater/cutwater/internal/jobs/loader"
 )
 
-// inputIDFormat has loader.Loader.HashFiles, and the numbers of rejected records, of responses without
-// a request and of unresolved revisits.
-const inputIDFormat = "%016x-%d-%d-%d"
+// inputIDFormat has loader.Loader.HashFiles, and the numbers of rejected records and of unresolved revisits.
+const inputIDFormat = "%016x-%d-%d"
 
 // runInitialLoad is loader.Loader.Run for ingest --initial-load. The summary is nil if nothing was read.
 func runInitialLoad(ctx context.Context, connection *connection, files *loader.Loader, options ingestOptions) (summary *loader.Summary, _ error) {
@@ -25,7 +24,7 @@ func runInitialLoad(ctx context.Context, connection *connection, files *loader.L
 		}
 		summary.Complete = false
 		return fmt.Sprintf(inputIDFormat, files.HashFiles(), summary.Rejected+summary.RejectedEarlier,
-			summary.SkippedByReason[warc.SkipMissingRequest], summary.SkippedByReason[warc.SkipUnresolvedRevisit]), err
+			summary.SkippedByReason[warc.SkipUnresolvedRevisit]), err
 	}
 	defer connection.stderr.showProgress(func() string { return cmp.Or(load.DescribeProgress(), describeIngestProgress(files)) })()
 	status, err := load.Run(ctx)
@@ -48,15 +47,13 @@ func runInitialLoad(ctx context.Context, connection *connection, files *loader.L
 func summarizeEarlierInput(inputID string, fileHash uint64) (*loader.Summary, error) {
 	summary := &loader.Summary{SkippedByReason: map[string]int64{}, RejectedByReason: map[string]int64{}}
 	var earlierHash uint64
-	var missingRequestCount, unresolvedRevisitCount int64
-	if _, err := fmt.Sscanf(inputID, inputIDFormat, &earlierHash, &summary.RejectedEarlier, &missingRequestCount, &unresolvedRevisitCount); err != nil || earlierHash != fileHash || fileHash == 0 {
+	_, err := fmt.Sscanf(inputID, inputIDFormat, &earlierHash, &summary.RejectedEarlier, &summary.Skipped)
+	if err != nil || earlierHash != fileHash || fileHash == 0 {
 		return summary, errors.New("the initial load is complete with the input of an earlier run, which was a stream or had other files, file versions or flags; " +
 			"this input was not read, so ingest it without --initial-load unless it is the same")
 	}
-	for reason, count := range map[string]int64{warc.SkipMissingRequest: missingRequestCount, warc.SkipUnresolvedRevisit: unresolvedRevisitCount} {
-		if count > 0 {
-			summary.SkippedByReason[reason], summary.Skipped = count, summary.Skipped+count
-		}
+	if summary.Skipped > 0 {
+		summary.SkippedByReason[warc.SkipUnresolvedRevisit] = summary.Skipped
 	}
 	return summary, nil
 }

@@ -26,9 +26,10 @@ func TestIngestParametersAcceptAmbiguousWARC(t *testing.T) {
 		return fmt.Sprintf("WARC/1.1\r\n%s\r\nWARC-Target-URI: http://a.example/\r\nWARC-Date: 2020\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n", fields, len(block), block)
 	}
 	const block = "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n\r\n<html>"
+	unansweredPOST := formatRecord("WARC-Type: request\r\nWARC-Date: 2019", "POST / HTTP/1.1")
 	gateway, _ := startSystem(t)
 	for parameter, body := range map[string]string{
-		"assume_get":     formatRecord("WARC-Type: request", "GET / HTTP/1.1") + formatRecord("WARC-Type: response\r\nWARC-Concurrent-To: <urn:absent>", block),
+		"assume_get":     unansweredPOST + formatRecord("WARC-Type: response", block),
 		"ignore_digests": formatRecord(fmt.Sprintf("WARC-Type: response\r\nWARC-Block-Digest: md5:%032d", 0), block),
 	} {
 		for value, expected := range map[string]string{"false": `"committed":0`, "true": `"committed":1`, "maybe": string(api.CodeInvalidRequest)} {

@@ -19,3 +19,5 @@
 Treating the file as unreadable was not built: the user would have to omit it, and with it its intact POSTs.
 
 **Tests.** `TestResponseIsNotCommittedWhileFileOfItsPOSTIsDamaged` and `TestResponseIsNotCommittedWhileZIPEntryOfItsPOSTIsDamaged` are marked as expected to fail.
+
+**Closed** in v0.6.0 by [exact references](../decisions/exact-warc-references.md).

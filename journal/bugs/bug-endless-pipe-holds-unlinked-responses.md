@@ -9,3 +9,5 @@
 **Status:** open, and no fix keeps the pages right. Records have no order by date, so any open stream can continue with such a request. `TestLateRequestChangesOutcomeOfFirstResponse` appends one to the stream of the expected failure, and the first page becomes `request_ambiguous`. A reader that had committed it would be wrong, and an ingest cannot be withdrawn. `ingest` reports the wait and its remedy.
 
 **Test:** `TestOpenPipeDeliversResponseWithoutLinkedRequest`.
+
+**Closed** in v0.6.0 by [exact references](../decisions/exact-warc-references.md).

@@ -18,3 +18,5 @@
 The keys with a digest select only their latest record. A fix needs the latest one that is a GET, which is known only after all requests are paired.
 
 **Test.** `TestHeaderlessRevisitTakesNoHeaderOfPOST` is marked as expected to fail.
+
+**Closed** in v0.6.0 by [exact references](../decisions/exact-warc-references.md).

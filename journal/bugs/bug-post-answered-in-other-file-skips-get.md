@@ -11,3 +11,5 @@
 **No fix was built.** The index would need the IDs of all responses of such files before it answers, but the scan for requests stops early in them. An error there would commit responses to POSTs, whereas this skip is printed and `--assume-get` accepts the page.
 
 **Test.** `TestPOSTWithResponseInOtherFileLeavesLaterResponseCommitted` is marked as expected to fail.
+
+**Closed** in v0.6.0 by [exact references](../decisions/exact-warc-references.md).

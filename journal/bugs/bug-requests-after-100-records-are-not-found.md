@@ -11,3 +11,5 @@
 **Fix:** none was tried, for lack of time to test one. Counting only HTTP responses would cover this trigger, but not a file that begins with 100 of those.
 
 **Test:** `TestPOSTInOtherFileIsFoundAfterManyOtherRecords`, marked as expected to fail.
+
+**Closed** in v0.6.0 by [exact references](../decisions/exact-warc-references.md).

@@ -11,3 +11,5 @@
 **Failed attempt.** The search ended at such a record without a result. The revisit then stayed unresolved even if the older fetch had the same header, or [the record was later than the revisit](bug-later-fetch-leaves-headerless-revisit-unresolved.md). It was undone. The same rule for 304s alone was not tried.
 
 **Test.** `TestRevisitTakesNoHeaderOlderThanFetchOfUnknownMethod` is marked as expected to fail.
+
+**Closed** in v0.6.0 by [exact references](../decisions/exact-warc-references.md).

@@ -18,3 +18,5 @@
 |---|---|
 | Use no validator after any damage | One truncated file of a killed crawler would block these revisits in every run. |
 | Use the original's date as the `revision`, so that a rerun wins | It changes the order of versions, and a replay at a small `revision` would lose. |
+
+**Closed** in v0.6.0 by [exact references](../decisions/exact-warc-references.md).

@@ -1,5 +1,7 @@
 # Pairing responses with requests
 
+v0.6.0 replaced the searches below with [exact references](exact-warc-references.md).
+
 ## Problem
 
 Pairing had grown one special case for each bug: the order of the latest pair, groups that closed after a minute, candidates, provisional matches, and three inferences about wget. It still committed [the response to a POST](../bugs/bug-overlap-without-ids-resembles-pairs.md), reported its guesses as `non_get`, and [dropped joined files](../bugs/bug-ordinary-warc-files-lose-pages.md). Files and pipes gave different results outside the window.

@@ -1,5 +1,7 @@
 # Requests, revisits and incomplete fetches in WARC
 
+v0.6.0 replaced the searches below with [exact references](exact-warc-references.md).
+
 ## Problem
 
 Each record was converted alone, and any 2xx HTML response was a page. Small inputs showed that a 206, a 202 challenge, a response to HEAD or POST, or a cut body erased a page's links with exit code 0. Skipped revisits left pages wrongly live or deleted.

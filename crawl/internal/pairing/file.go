@@ -21,24 +21,33 @@ type fileState struct {
 	hasUnknownDamage, hasAdjacentResponses, isAfterResponse bool
 	// startsWithDamage reports damage before the first request or response.
 	startsWithDamage bool
+	// hasUnreadRecords reports damage that may contain a request, at its start or later.
+	hasUnreadRecords bool
+	// hasUnreadInput reports an input or a ZIP entry of which nothing is known.
+	hasUnreadInput bool
+	hasResponses   bool
 	// head has the first requests and responses. tail has the last ones, in reverse order.
 	head, tail [3]*warc.Exchange
 }
 
 // addExchange returns the state of the file to which exchange belongs.
 func (f *fileState) addExchange(exchange *warc.Exchange) *fileState {
-	if exchange.Role != warc.RoleMetadata {
-		isResponse := exchange.Role == warc.RoleResponse
-		f.hasAdjacentResponses, f.isAfterResponse = f.hasAdjacentResponses || isResponse && f.isAfterResponse, isResponse
-	}
+	isResponse := exchange.Role == warc.RoleResponse
+	f.hasAdjacentResponses = f.hasAdjacentResponses || isResponse && f.isAfterResponse
+	f.hasResponses, f.isAfterResponse = f.hasResponses || isResponse, isResponse
 	switch exchange.Role {
-	case warc.RoleMetadata:
+	case warc.RoleUnreadInput:
+		f.hasUnreadInput = true
 	case warc.RoleUnknownDamage:
-		f.isDamaged, f.hasUnknownDamage, f.startsWithDamage = true, true, f.startsWithDamage || f.head[0] == nil
+		f.isDamaged, f.hasUnreadRecords = true, true
+		f.hasUnknownDamage, f.startsWithDamage = true, f.startsWithDamage || f.head[0] == nil
 	case warc.RoleWarcinfo:
 		return &fileState{warcinfoID: exchange.RecordID, isFromWget: exchange.IsFromWget}
 	case warc.RoleDamagedRequest:
-		f.hasRequests, f.hasForeignRequests, f.isDamaged = true, true, true
+		f.hasRequests, f.hasForeignRequests = true, true
+		fallthrough
+	case warc.RoleLongDamage:
+		f.isDamaged, f.hasUnreadRecords = true, true
 	case warc.RoleDamage:
 		f.isDamaged = true
 	case warc.RoleRequest:
@@ -84,6 +93,12 @@ func (f *fileState) hasRequestsFor(response *warc.Exchange) bool {
 func (f *fileState) expectsRequest(response *warc.Exchange) bool {
 	return f.mayHaveLostAllRequests() || f.hasRequestsFor(response) &&
 		(len(response.ConcurrentIDs) > 0 || f.isDamaged || f.isInterleaved || isSplitPair(f.head, response) || isSplitPair(f.tail, response))
+}
+
+// mayHideRequests reports whether unread bytes of the file may have the request of a response in any
+// file. A writer that has recorded responses and no request records none.
+func (f *fileState) mayHideRequests() bool {
+	return f.hasUnreadInput || f.hasUnreadRecords && (f.hasRequests || f.hasForeignRequests || !f.hasResponses)
 }
 
 // mayHaveLostAllRequests reports whether damage can hide a request beside each response. If the file

@@ -3,11 +3,11 @@ package pairing
 import (
 	"cmp"
 	"encoding/binary"
-	"math"
-	"math/bits"
+	"encoding/gob"
+	"fmt"
+	"slices"
 	"strconv"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -15,230 +15,216 @@ import (
 	"github.com/cutwater/cutwater/crawl/warc"
 )
 
-const (
-	// An unlinked response may answer each unlinked request for its URI in the same or an adjacent
-	// interval of intervalDuration. That exceeds the timeouts of crawlers, and separates recrawls.
-	intervalDuration = 10 * time.Minute
-	// maxFetchDuration bounds the time between an unanswered request and a response that has no closer one.
-	maxFetchDuration = 25 * time.Hour
-	// maxCountedIntervals is how far on each side of a response its URI's requests and responses are compared.
-	maxCountedIntervals = 12
-	// maxIndexMemoryBytes is the size at which an Index moves to temporary files.
-	maxIndexMemoryBytes = 16 << 20
-)
+// maxIndexMemoryBytes is the size at which the table of an Index moves to temporary files.
+const maxIndexMemoryBytes = 16 << 20
 
 // Index has the unlinked records of a whole input. Its results do not depend on the order in which
-// they are added. It is safe for concurrent use.
+// they are added, and all must be added before the first call of FindRequest. It is safe for
+// concurrent use.
 type Index struct {
-	// mutex makes each update of a summary atomic.
-	mutex sync.Mutex
+	// table maps keys to summaries.
 	table tempfile.Table
+	// log has the added records. Matching them needs all IDs, so it waits for FindRequest.
+	log       tempfile.Spool
+	matchOnce sync.Once
+	// matchError is the result of matchOnce.
+	matchError error
+
+	// mutex guards the fields below, and makes each update of a summary atomic.
+	mutex                     sync.Mutex
+	encoder                   *gob.Encoder
+	recordCount, requestCount int
+	hasUnreadRequests         bool
 }
 
-// NewIndex returns an empty Index. Close frees its temporary files.
-func NewIndex() *Index { return NewIndexWithSharedMemory(nil) }
-
-// NewIndexWithSharedMemory returns an Index that also moves to temporary files once sharedMemory is exhausted.
-func NewIndexWithSharedMemory(sharedMemory *semaphore.Weighted) *Index {
-	return &Index{table: tempfile.Table{MaxMemoryBytes: maxIndexMemoryBytes, SharedMemory: sharedMemory}}
+// NewIndex returns an empty Index. It also moves to temporary files once sharedMemory, which may be
+// nil, is exhausted. Close frees those files.
+func NewIndex(sharedMemory *semaphore.Weighted) *Index {
+	index := &Index{table: tempfile.Table{MaxMemoryBytes: maxIndexMemoryBytes, SharedMemory: sharedMemory}}
+	index.encoder = gob.NewEncoder(&index.log)
+	return index
 }
 
 // Close makes later calls of FindRequest fail.
-func (x *Index) Close() { x.table.Close() }
+func (x *Index) Close() {
+	x.table.Close()
+	x.log.Close()
+}
 
-// summary describes the records that have one key.
+// summary describes the records that have one key. Under the key of a URL or of a URL and a date,
+// those are the records that no ID links.
 type summary struct {
-	requestCount, responseCount int64
-	kinds                       warc.RequestKinds
-	// firstDates has the earliest date, in Unix microseconds, for each bit of kinds.
-	firstDates [8]int64
+	RequestCount, ResponseCount int64
+	// UnmatchedCount is the number of a URL's requests whose date has more requests than responses.
+	UnmatchedCount int64
+	Kinds          warc.RequestKinds
 }
 
 func (s *summary) addSummary(other summary) {
-	for index, date := range other.firstDates {
-		if kind := warc.RequestKinds(1 << index); other.kinds&kind != 0 && (s.kinds&kind == 0 || date < s.firstDates[index]) {
-			s.firstDates[index] = date
-		}
-	}
-	s.requestCount += other.requestCount
-	s.responseCount += other.responseCount
-	s.kinds |= other.kinds
-}
-
-// getKindsThrough omits the kinds that only requests after date have.
-func (s *summary) getKindsThrough(date int64) warc.RequestKinds {
-	kinds := s.kinds
-	for index, firstDate := range s.firstDates {
-		if firstDate > date {
-			kinds &^= 1 << index
-		}
-	}
-	return kinds
+	s.RequestCount += other.RequestCount
+	s.ResponseCount += other.ResponseCount
+	s.UnmatchedCount += other.UnmatchedCount
+	s.Kinds |= other.Kinds
 }
 
 // AddUnlinked is a Window.VisitUnlinked. FindRequest reports its failure.
 func (x *Index) AddUnlinked(exchange *warc.Exchange) {
-	if exchange.Role == warc.RoleResponse {
-		x.addSummary(formatIntervalKey(exchange, parseDate(exchange), 0), summary{responseCount: 1})
-		x.addSummary(formatDateKey(exchange, parseDate(exchange)), summary{responseCount: 1})
+	if exchange.Role == warc.RoleRequest {
+		x.AddRequestIDs(exchange)
+		x.addSummary(summary{Kinds: exchange.Request}, formatRequestedKey(exchange))
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if exchange.Role == warc.RoleUnreadInput {
+		x.hasUnreadRequests = true
 		return
 	}
-	x.AddRequestIDs(exchange)
-	date, request := parseDate(exchange), summary{requestCount: 1, kinds: exchange.Request}
-	request.firstDates[bits.TrailingZeros8(uint8(exchange.Request))] = date
-	x.addSummary(formatIntervalKey(exchange, date, 0), request)
-	x.addSummary(formatDateKey(exchange, date), request)
-	if exchange.Request != warc.RequestPage {
-		x.addSummary(formatURIKey(exchange), request)
+	if exchange.Role == warc.RoleRequest {
+		x.requestCount++
 	}
+	x.recordCount++
+	_ = x.encoder.Encode(exchange) // The log keeps its first error.
 }
 
 // AddRequestIDs is a Window.VisitNonAdjacent. FindRequest reports its failure.
 func (x *Index) AddRequestIDs(request *warc.Exchange) {
-	for _, key := range listIDKeys(request) {
-		x.addSummary(key, summary{kinds: request.Request})
-	}
+	x.addSummary(summary{Kinds: request.Request}, listIDKeys(request)...)
 }
 
-// FindLinkedRequest returns the kinds of the requests that an ID links to response, or zero.
+// FindLinkedRequest returns the kinds of the requests that an ID links to response, or zero. Unlike
+// FindRequest, it may be called while records are added.
 func (x *Index) FindLinkedRequest(response *warc.Exchange) warc.RequestKinds {
-	return x.loadSummary(listIDKeys(response)...).kinds
+	return x.loadSummary(listIDKeys(response)...).Kinds
 }
 
-// FindRequest returns the kinds of all requests that an unlinked response may answer. If
-// assumesGET is set, it returns the one that invalidates least, preferring those with its date.
+// FindRequest returns the kinds of all requests that a response, which its Window has left unlinked,
+// may answer. If assumesGET is set, it returns the kind that invalidates least among those of an
+// exact reference.
 func (x *Index) FindRequest(response *warc.Exchange, assumesGET bool) (warc.RequestKinds, error) {
-	kinds := x.FindLinkedRequest(response)
-	var sameDateKinds warc.RequestKinds
-	isAbsent, hasTooFewRequests := false, false
-	if kinds == 0 {
-		date := parseDate(response)
-		candidates, sameDate := x.loadIntervals(response, date, -1, 1), x.loadSummary(formatDateKey(response, date))
-		kinds, sameDateKinds = candidates.kinds, sameDate.kinds
-		if sameDateKinds != 0 {
-			kinds = candidates.getKindsThrough(date)
-		} else if isCounted := sameDate.responseCount > 0; kinds != 0 && !isCounted && !x.hasUnansweredRequest(response, date, 0) {
-			kinds = 0 // Its file has no requests, and those of the others have their responses.
-		}
-		isAbsent = kinds == 0 || len(response.ConcurrentIDs) > 0
-		hasTooFewRequests = kinds != 0 && candidates.requestCount < candidates.responseCount && x.hasResponseWithoutRequest(response, date)
-		if kinds == 0 && !assumesGET {
-			kinds = x.findSlowRequests(response, date)
-		}
+	x.matchOnce.Do(func() { x.matchError = x.matchRecords() })
+	referencedKinds, otherKinds := x.FindLinkedRequest(response), warc.RequestKinds(0)
+	if referencedKinds == 0 {
+		referencedKinds, otherKinds = x.findByURL(response)
 	}
-	switch {
-	case assumesGET:
-		kinds = cmp.Or(sameDateKinds, kinds, warc.RequestPage)
-		kinds &= -kinds
-	case hasTooFewRequests, isAbsent && response.ExpectsRequest:
-		kinds |= warc.RequestMissing
-	case isAbsent:
-		kinds |= warc.RequestPage
+	err := cmp.Or(x.matchError, x.table.GetError())
+	if assumesGET {
+		return referencedKinds & -referencedKinds, err // The lowest bit.
 	}
-	return kinds, x.table.GetError()
+	return referencedKinds | otherKinds, err
 }
 
-// loadIntervals sums the intervals from firstOffset to lastOffset after that of date.
-func (x *Index) loadIntervals(exchange *warc.Exchange, date, firstOffset, lastOffset int64) (total summary) {
-	for offset := firstOffset; offset <= lastOffset; offset++ {
-		total.addSummary(x.loadSummary(formatIntervalKey(exchange, date, offset)))
+// findByURL applies rules 2 and 3. otherKinds has the doubts about their result.
+func (x *Index) findByURL(response *warc.Exchange) (referencedKinds, otherKinds warc.RequestKinds) {
+	sameURL, sameDate := x.loadSummary(formatURLKey(response)), x.loadSummary(formatDateKey(response))
+	if sameURL.RequestCount == 0 && response.FallbackRequest != 0 {
+		return response.FallbackRequest, 0
+	} else if sameURL.UnmatchedCount > 0 {
+		otherKinds = sameURL.Kinds
 	}
-	return total
+	if sameDate.RequestCount >= max(sameDate.ResponseCount, 1) && !response.NamesItsRequest {
+		return sameDate.Kinds, otherKinds
+	}
+	// A record that the response names may be its absent request, unless a request names that record too.
+	hasPossibleRequest := sameURL.RequestCount >= max(sameURL.ResponseCount, 1) &&
+		!slices.ContainsFunc(response.ConcurrentIDs, func(recordID string) bool {
+			return x.loadSummary(formatIDKey(linkID{recordID: recordID}, response)).Kinds == 0
+		})
+	if !hasPossibleRequest && response.ExpectsRequest {
+		otherKinds |= warc.RequestMissing
+	} else if !hasPossibleRequest && x.hasUnreadRequests {
+		otherKinds |= warc.RequestUnread
+	}
+	return warc.RequestPage, otherKinds | sameDate.Kinds
 }
 
-// hasUnansweredRequest reports whether requests outnumber responses around the interval at offset.
-func (x *Index) hasUnansweredRequest(exchange *warc.Exchange, date, offset int64) bool {
-	near, wide := x.loadIntervals(exchange, date, offset-1, offset+1), x.loadIntervals(exchange, date, offset-2, offset+2)
-	return near.requestCount > near.responseCount || wide.requestCount > wide.responseCount
-}
-
-// hasResponseWithoutRequest reports whether some intervals around date have more responses than they
-// and their two neighbors have requests. A pair that spans a boundary counts in full.
-func (x *Index) hasResponseWithoutRequest(response *warc.Exchange, date int64) bool {
-	// Each side adds its greatest excess of responses. The request of a side's last response may be one interval further.
-	excessCount := x.loadIntervals(response, date, 0, 0).getResponseExcess()
-	for _, direction := range []int64{-1, 1} {
-		innerCount, greatestCount := int64(0), int64(math.MinInt64)
-		for distance := int64(1); distance <= maxCountedIntervals; distance++ {
-			interval := x.loadIntervals(response, date, direction*distance, direction*distance)
-			greatestCount = max(greatestCount, innerCount-interval.requestCount)
-			innerCount += interval.getResponseExcess()
-		}
-		excessCount += greatestCount
+// matchRecords computes the summaries of URLs and dates. Each pass needs the whole result of the one before.
+func (x *Index) matchRecords() error {
+	if x.requestCount == 0 {
+		return nil // A crawl without requests then needs no temporary file.
 	}
-	return excessCount > 0
-}
-
-func (s summary) getResponseExcess() int64 { return s.responseCount - s.requestCount }
-
-// findSlowRequests returns the kinds of the unanswered requests, other than plain GETs, whose fetch may
-// have outlasted the adjacent intervals.
-func (x *Index) findSlowRequests(response *warc.Exchange, date int64) (kinds warc.RequestKinds) {
-	if x.loadSummary(formatURIKey(response)).kinds == 0 {
-		return 0
-	}
-	const maxOffset = int64(maxFetchDuration / intervalDuration)
-	for offset := -maxOffset; offset <= maxOffset; offset++ {
-		if others := x.loadIntervals(response, date, offset, offset).kinds &^ warc.RequestPage; others != 0 && x.hasUnansweredRequest(response, date, offset) {
-			kinds |= others
+	countResponse := func(response *warc.Exchange) {
+		if x.FindLinkedRequest(response) != 0 {
+			x.addSummary(summary{ResponseCount: 1}, listIDKeys(response)...)
+		} else if x.loadSummary(formatRequestedKey(response)).Kinds != 0 {
+			x.addSummary(summary{ResponseCount: 1}, formatURLKey(response), formatDateKey(response))
 		}
 	}
-	return kinds
+	isLinked := func(request *warc.Exchange) bool { return x.loadSummary(listIDKeys(request)...).ResponseCount > 0 }
+	countRequest := func(request *warc.Exchange) {
+		if isLinked(request) {
+			return
+		}
+		x.addSummary(summary{RequestCount: 1, Kinds: request.Request}, formatURLKey(request), formatDateKey(request))
+		if sameDate := x.loadSummary(formatDateKey(request)); sameDate.RequestCount > sameDate.ResponseCount {
+			x.addSummary(summary{UnmatchedCount: 1}, formatURLKey(request))
+		}
+	}
+	err := cmp.Or(x.visitLog(warc.RoleResponse, countResponse), x.visitLog(warc.RoleRequest, countRequest))
+	if err != nil {
+		return fmt.Errorf("match requests with responses: %w: %w", tempfile.ErrStorage, err)
+	}
+	return nil
 }
 
-func (x *Index) addSummary(key string, added summary) {
+func (x *Index) visitLog(role warc.Role, visit func(*warc.Exchange)) error {
+	reader, err := x.log.OpenReader()
+	if err != nil {
+		return err
+	}
+	decoder := gob.NewDecoder(reader)
+	for range x.recordCount {
+		var exchange warc.Exchange
+		if err := decoder.Decode(&exchange); err != nil {
+			return err
+		} else if exchange.Role == role {
+			visit(&exchange)
+		}
+	}
+	return nil
+}
+
+// addSummary adds to the summary of each of keys. The table keeps its first error.
+func (x *Index) addSummary(added summary, keys ...string) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	added.addSummary(x.loadSummary(key))
-	value := binary.AppendVarint(binary.AppendVarint([]byte{byte(added.kinds)}, added.requestCount), added.responseCount)
-	for _, date := range added.firstDates {
-		value = binary.AppendVarint(value, date)
+	for _, key := range keys {
+		total := x.loadSummary(key)
+		total.addSummary(added)
+		value, _ := binary.Append(nil, binary.LittleEndian, total) // The type has a fixed size.
+		_ = x.table.SetValue(key, value)
 	}
-	_ = x.table.SetValue(key, value) // The table keeps its first error.
 }
 
 // loadSummary returns the sum of the summaries of keys. The table keeps its first error.
 func (x *Index) loadSummary(keys ...string) (total summary) {
 	for _, key := range keys {
-		value, found, _ := x.table.GetValue(key)
-		if !found {
-			continue
+		if value, found, _ := x.table.GetValue(key); found {
+			var stored summary
+			_, _ = binary.Decode(value, binary.LittleEndian, &stored) // addSummary wrote it.
+			total.addSummary(stored)
 		}
-		stored, rest := summary{kinds: warc.RequestKinds(value[0])}, value[1:]
-		readVarint := func() int64 {
-			number, length := binary.Varint(rest)
-			rest = rest[length:]
-			return number
-		}
-		stored.requestCount, stored.responseCount = readVarint(), readVarint()
-		for index := range stored.firstDates {
-			stored.firstDates[index] = readVarint()
-		}
-		total.addSummary(stored)
 	}
 	return total
 }
 
-func parseDate(exchange *warc.Exchange) (unixMicroseconds int64) {
-	date, _ := warc.ParseDate(exchange.Date) // All invalid dates are equal.
-	return date.UnixMicro()
-}
-
-// listIDKeys includes the URI, which distinguishes records with a duplicate ID.
 func listIDKeys(exchange *warc.Exchange) (keys []string) {
 	for _, id := range listLinkIDs(exchange) {
-		keys = append(keys, "id "+strconv.FormatBool(id.isOfRequest)+" "+id.recordID+" "+exchange.TargetURI)
+		keys = append(keys, formatIDKey(id, exchange))
 	}
 	return keys
 }
 
-// formatURIKey is that of the requests of any date whose kind is not RequestPage.
-func formatURIKey(exchange *warc.Exchange) string { return "uri " + exchange.TargetURI }
-
-func formatDateKey(exchange *warc.Exchange, date int64) string {
-	return "date " + strconv.FormatInt(date, 10) + " " + exchange.TargetURI
+// formatIDKey includes the URL, which distinguishes records with a duplicate ID.
+func formatIDKey(id linkID, exchange *warc.Exchange) string {
+	return "id " + strconv.FormatBool(id.isOfRequest) + " " + id.recordID + " " + exchange.TargetURI
 }
 
-func formatIntervalKey(exchange *warc.Exchange, date, intervalOffset int64) string {
-	return "interval " + strconv.FormatInt(date/intervalDuration.Microseconds()+intervalOffset, 10) + " " + exchange.TargetURI
+// formatRequestedKey returns a key that is present if any added request has the URL of exchange.
+func formatRequestedKey(exchange *warc.Exchange) string { return "requested " + exchange.TargetURI }
+
+func formatURLKey(exchange *warc.Exchange) string { return "url " + exchange.TargetURI }
+
+func formatDateKey(exchange *warc.Exchange) string {
+	date, _ := warc.ParseDate(exchange.Date) // All invalid dates are equal.
+	return "date " + date.String() + " " + exchange.TargetURI
 }

@@ -11,12 +11,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/warc"
 )
 
 var startTime = time.Date(2026, 1, 2, 3, 9, 58, 0, time.UTC)
 
-// parseExchanges takes records that commas separate. Each is GET, POST, warcinfo or "-" for a response,
+// parseExchanges takes records that commas separate. Each is GET, POST, warcinfo, revisit or "-" for a response,
 // and optionally "=ID", ">CONCURRENT_ID", "^WARCINFO_ID", "/PATH" and "@DURATION" since startTime.
 func parseExchanges(t *testing.T, description string) (exchanges []*warc.Exchange) {
 	t.Helper()
@@ -25,6 +26,7 @@ func parseExchanges(t *testing.T, description string) (exchanges []*warc.Exchang
 		exchange := map[string]warc.Exchange{
 			"GET": {Role: warc.RoleRequest, Request: warc.RequestPage}, "POST": {Role: warc.RoleRequest, Request: warc.RequestNonGET},
 			"warcinfo": {Role: warc.RoleWarcinfo}, "-": {Role: warc.RoleResponse, ChangesPage: true},
+			"revisit": {Role: warc.RoleResponse, ChangesPage: true, IsRevisit: true},
 		}[words[0]]
 		exchange.TargetURI, exchange.Date = "/", startTime.Format(time.RFC3339)
 		for _, word := range words[1:] {
@@ -51,7 +53,7 @@ func parseExchanges(t *testing.T, description string) (exchanges []*warc.Exchang
 // classifyResponses returns the outcome of each response, whose item holds responseBytes.
 func classifyResponses(t *testing.T, description string, responseBytes int, assumesGET bool) (outcomes []string) {
 	t.Helper()
-	index := NewIndex()
+	index := NewIndex(nil)
 	defer index.Close()
 	window := Window[*warc.Exchange]{VisitUnlinked: index.AddUnlinked}
 	exchanges := parseExchanges(t, description)
@@ -66,7 +68,12 @@ func classifyResponses(t *testing.T, description string, responseBytes int, assu
 		if exchange.Role == warc.RoleResponse {
 			kinds, err := index.FindRequest(exchange, assumesGET)
 			require.NoError(t, err)
-			outcomes = append(outcomes, cmp.Or(strings.TrimPrefix(exchange.ClassifyResponse(cmp.Or(exchange.Request, kinds)), "request_"), "live"))
+			outcome, err := exchange.ClassifyResponse(cmp.Or(exchange.Request, kinds))
+			if err != nil {
+				require.ErrorContains(t, err, "--assume-get")
+				outcome = strings.TrimPrefix(crawl.GetReason(err), "request_")
+			}
+			outcomes = append(outcomes, cmp.Or(outcome, "live"))
 		}
 	}
 	return outcomes
@@ -81,16 +88,22 @@ func TestPairing(t *testing.T) {
 		"linked records, two URIs":    {"POST =a /a, - >a /b, - =c /c, GET >c /d", "non_get live"},
 		"two responses to a request":  {"POST =a, - =b >a, - =c >a, GET >d >e, - =d, - =e", "non_get non_get live live"},
 		"unanswered request":          {"POST =a >x, - =b, GET >b", "live"},
-		"request names absent ID":     {"GET >x, - =b @1s, GET >b @1s, - =d @24h1s, POST >y @24h", "live non_get"},
-		"response names absent ID":    {"GET =a, - >x", "missing"},
+		"request names absent ID":     {"GET >x, - =b @1s, GET >b @1s, - =d @24h1s, POST >y @24h", "live ambiguous"},
+		"response names absent ID":    {"GET =a, - >x @1s", "missing"},
+		"revisit has a later date":    {"revisit @1s, GET >x, revisit @6s, POST >y @5s", "live non_get"},
+		"revisit follows its request": {"GET >x, revisit, POST >x @5s, - @5s", "live non_get"},
+		"both name a third record":    {"GET >x, - >x, - >y /b, POST >y /b", "live non_get"},
+		"third record, two dates":     {"GET >x, - >x @1s, POST >y /b, - >y /b @1s", "live ambiguous"},
+		"third record is a request":   {"GET =x, - >x, POST >x /b, - >x /b", "live non_get"},
+		"unanswered POST":             {"POST, warcinfo, - @9000h, - /b", "ambiguous live"},
 		"linked GET is no candidate":  {"- =a, GET >a, - =b", "live missing"},
 		"one ID for all responses":    {"- =a, GET >a, - =a, POST >a", "live non_get"},
 		"overlapping duplicate IDs":   {"- =a, - =a, GET >a, POST >a", "ambiguous ambiguous"},
 		"no IDs, only GETs":           {"GET, GET, - @1s, GET @2s, - @70s", "live live"},
-		"no IDs, later POST":          {"-, GET, - @1s, POST @1s", "live ambiguous"},
-		"no IDs, earlier POST":        {"POST, -, GET @3s, - @3s", "non_get ambiguous"},
+		"no IDs, later POST":          {"-, GET, - @1s, POST @1s", "live non_get"},
+		"no IDs, earlier POST":        {"POST, -, GET @3s, - @3s", "non_get live"},
 		"no IDs, separate crawls":     {"POST, -, GET @1h, - @1h, POST @2h, - @2h", "non_get live non_get"},
-		"no IDs, request is late":     {"-, GET, - @1s, POST @2s", "live ambiguous"},
+		"no IDs, request is late":     {"-, GET, - @1s, POST @2s", "ambiguous ambiguous"},
 		"no IDs, too few requests":    {"-, GET, -", "missing missing"},
 		"dates in microseconds":       {"POST @7us, - @7us, GET @9us, - @9us, POST @8us, - @8us", "non_get live non_get"},
 		"requests for some responses": {"GET /x, - /a, - =b, GET >b, - /c, - /d", "live live live live"},
@@ -109,7 +122,9 @@ func TestPairing(t *testing.T) {
 
 func TestAssumedGETYieldsToRecordedMethod(t *testing.T) {
 	for records, expected := range map[string]string{
-		"- =a, POST >a, - =b": "non_get live", "GET, -, POST @1s, - @1s, GET @2s, - @2s": "live non_get live", "POST, - @1s": "non_get", "GET, POST, -": "live",
+		"- =a, POST >a, - =b":                     "non_get live",
+		"GET, -, POST @1s, - @1s, GET @2s, - @2s": "live non_get live",
+		"POST, -, POST @1s":                       "non_get", "POST, - @1s": "live", "GET, POST, -": "live",
 	} {
 		require.Equal(t, strings.Fields(expected), classifyResponses(t, records, 0, true), records)
 	}

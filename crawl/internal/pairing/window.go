@@ -1,11 +1,7 @@
 package pairing
 
 import (
-	"cmp"
 	"iter"
-	"regexp"
-	"slices"
-	"strings"
 
 	"github.com/cutwater/cutwater/crawl/warc"
 )
@@ -22,7 +18,7 @@ const (
 // back until it is linked to its request. It does no I/O and has no clock. The zero value is empty.
 type Window[Item any] struct {
 	// VisitUnlinked, unless nil, gets each request and response that leaves the window unlinked,
-	// except those of a file without requests.
+	// and an exchange with warc.RoleUnreadInput for each file that may hide requests.
 	VisitUnlinked func(*warc.Exchange)
 	// VisitNonAdjacent, unless nil, gets each linked request that a Window with larger items
 	// might not link.
@@ -38,14 +34,11 @@ type Window[Item any] struct {
 }
 
 type entry[Item any] struct {
-	// exchange is nil unless the record is an intact request, a response or metadata.
+	// exchange is nil unless the record is an intact request or a response.
 	exchange  *warc.Exchange
 	file      *fileState
 	item      Item
 	itemBytes int
-	// fallbackRequest is the kind of a request that is linked to a response by ID, but has another
-	// URI or another response. It applies unless a later request has the same ID.
-	fallbackRequest warc.RequestKinds
 	// isTaken is set once the item has been returned.
 	isHeld, isLinked, isTaken bool
 	// hasNoSlot is set if no later record can be linked to it, so that takeItem frees exchange.
@@ -91,45 +84,24 @@ func (w *Window[Item]) PushItem(item Item, itemBytes int, exchange *warc.Exchang
 	}
 	current := &entry[Item]{item: item, itemBytes: itemBytes}
 	if exchange != nil {
+		if exchange.Role == warc.RoleWarcinfo {
+			w.reportHiddenRequests()
+		}
 		w.file = w.file.addExchange(exchange)
 	}
 	if exchange != nil && (exchange.Role == warc.RoleRequest || exchange.Role == warc.RoleResponse) {
 		current.exchange, current.file, current.isHeld = exchange, w.file, exchange.Role == warc.RoleResponse && needsRequest
-		w.removeMetadataIDs(exchange)
 		w.linkEntry(current)
-	} else if exchange != nil && exchange.Role == warc.RoleMetadata && exchange.RecordID != "" {
-		current.exchange, current.isLinked = exchange, true
-		w.addMetadata(current)
+		w.redateRevisit(current)
 	}
 	w.entries = append(w.entries, current)
 	w.byteCount += itemBytes + countExchangeBytes(current.exchange)
-}
-
-// addMetadata records that the ID of current is not that of an absent request.
-func (w *Window[Item]) addMetadata(current *entry[Item]) {
-	recordID := current.exchange.RecordID
-	w.slotByKey[slotKey{linkID{recordID, false}, warc.RoleMetadata}] = slot[Item]{entry: current}
-	key := slotKey{linkID{recordID, true}, warc.RoleResponse}
-	if naming := w.slotByKey[key].entry; naming != nil && !naming.isTaken {
-		delete(w.slotByKey, key)
-		w.byteCount -= countExchangeBytes(naming.exchange)
-		w.removeMetadataIDs(naming.exchange)
-		w.byteCount += countExchangeBytes(naming.exchange)
-	}
-}
-
-func (w *Window[Item]) removeMetadataIDs(exchange *warc.Exchange) {
-	exchange.ConcurrentIDs = slices.DeleteFunc(exchange.ConcurrentIDs, func(recordID string) bool {
-		return w.slotByKey[slotKey{linkID{recordID, false}, warc.RoleMetadata}].entry != nil
-	})
 }
 
 func (w *Window[Item]) linkEntry(current *entry[Item]) {
 	ids, otherRole := listLinkIDs(current.exchange), warc.RoleRequest
 	if current.exchange.Role == warc.RoleRequest {
 		otherRole = warc.RoleResponse
-	} else if previous := w.getLastEntry(); previous != nil && !previous.isLinked && isTimestampedPair(previous.exchange, current.exchange) {
-		w.linkPair(previous, current)
 	}
 	for _, id := range ids {
 		if other := w.slotByKey[slotKey{id, otherRole}]; other.entry != nil && !other.isDuplicate {
@@ -146,14 +118,26 @@ func (w *Window[Item]) linkEntry(current *entry[Item]) {
 	}
 }
 
-var microsecondDatePattern = regexp.MustCompile(`\.\d{6}Z\z`)
+// redateRevisit gives a revisit the date of the request that follows it, if that has its URL and names
+// another record. pywb replaces a response with a revisit that has a new ID and a later date.
+func (w *Window[Item]) redateRevisit(request *entry[Item]) {
+	exchange := request.exchange
+	if exchange.Role != warc.RoleRequest || request.isLinked || len(exchange.ConcurrentIDs) == 0 {
+		return
+	}
+	revisit, earlier := w.getUnlinkedExchange(1), w.getUnlinkedExchange(2)
+	hasEarlierRequest := earlier.Role == warc.RoleRequest && earlier.Date == revisit.Date
+	if revisit.IsRevisit && revisit.TargetURI == exchange.TargetURI && !hasEarlierRequest {
+		revisit.Date = exchange.Date
+	}
+}
 
-// isTimestampedPair recognizes the output of the Scrapy pipeline of release v0.3.0, which names no
-// ID, and gives both records one date in microseconds. request may be nil.
-func isTimestampedPair(request, response *warc.Exchange) bool {
-	return request != nil && request.Role == warc.RoleRequest && len(request.ConcurrentIDs)+len(response.ConcurrentIDs) == 0 &&
-		request.TargetURI == response.TargetURI && request.Date == response.Date &&
-		microsecondDatePattern.MatchString(request.Date) && !strings.HasSuffix(request.Date, ".000000Z")
+// getUnlinkedExchange returns that of the entry at distance from the end, or an empty one.
+func (w *Window[Item]) getUnlinkedExchange(distance int) *warc.Exchange {
+	if index := len(w.entries) - distance; index >= 0 && !w.entries[index].isLinked && w.entries[index].exchange != nil {
+		return w.entries[index].exchange
+	}
+	return new(warc.Exchange)
 }
 
 func (w *Window[Item]) linkByID(earlier, later *entry[Item], id linkID) {
@@ -167,7 +151,7 @@ func (w *Window[Item]) linkByID(earlier, later *entry[Item], id linkID) {
 	case !request.isLinked && (requestURI == responseURI || requestURI == "" || responseURI == ""):
 		w.linkPair(request, response)
 	case !request.isLinked || id.isOfRequest || len(request.exchange.ConcurrentIDs) > 1:
-		response.fallbackRequest |= request.exchange.Request
+		response.exchange.FallbackRequest |= request.exchange.Request
 	}
 }
 
@@ -189,8 +173,8 @@ func (w *Window[Item]) getLastEntry() *entry[Item] {
 	return w.entries[len(w.entries)-1]
 }
 
-// PopItems removes the items before the first one that is held back. It sets Request and
-// ExpectsRequest in the exchange of each response. Request is zero if the response is unlinked.
+// PopItems removes the items before the first one that is held back. It sets the pairing
+// fields in the exchange of each response. Request is zero if the response is unlinked.
 func (w *Window[Item]) PopItems() iter.Seq[Item] {
 	return func(yield func(Item) bool) {
 		for {
@@ -232,7 +216,8 @@ func (w *Window[Item]) PopReadyItems() iter.Seq[Item] {
 
 func (e *entry[Item]) takeItem() (item Item) {
 	if response := e.exchange; response != nil && response.Role == warc.RoleResponse {
-		response.Request, response.ExpectsRequest = cmp.Or(response.Request, e.fallbackRequest), e.file.expectsRequest(response)
+		response.ExpectsRequest = e.file.expectsRequest(response)
+		response.NamesItsRequest = e.file.isFromWget && len(response.ConcurrentIDs) > 0
 	}
 	if e.hasNoSlot {
 		e.exchange, e.freedBytes = nil, countExchangeBytes(e.exchange)
@@ -257,13 +242,21 @@ func (w *Window[Item]) evictEntry() {
 }
 
 func (w *Window[Item]) visitIfUnlinked(current *entry[Item]) {
-	if w.VisitUnlinked != nil && !w.isFinished && current.exchange != nil && !current.isLinked && current.file.hasRequestsFor(current.exchange) {
+	if w.VisitUnlinked != nil && !w.isFinished && current.exchange != nil && !current.isLinked {
 		w.VisitUnlinked(current.exchange)
+	}
+}
+
+// reportHiddenRequests is called at the end of each file.
+func (w *Window[Item]) reportHiddenRequests() {
+	if w.VisitUnlinked != nil && w.file != nil && w.file.mayHideRequests() {
+		w.VisitUnlinked(&warc.Exchange{Role: warc.RoleUnreadInput})
 	}
 }
 
 // FinishStream releases all items, since no record follows.
 func (w *Window[Item]) FinishStream() {
+	w.reportHiddenRequests()
 	for _, current := range w.entries {
 		w.visitIfUnlinked(current)
 	}

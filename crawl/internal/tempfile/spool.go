@@ -43,6 +43,11 @@ func (s *Spool) Append(appendData func(buffer []byte) []byte) error {
 	return s.err
 }
 
+// Write is Append for an encoder.
+func (s *Spool) Write(data []byte) (int, error) {
+	return len(data), s.Append(func(buffer []byte) []byte { return append(buffer, data...) })
+}
+
 func (s *Spool) flushBuffer() (err error) {
 	if s.file == nil {
 		if err := s.createFile(); err != nil {

@@ -26,7 +26,7 @@ const checkpointInterval = 5 * time.Second
 
 // readerVersion changes whenever the records of a file are counted or interpreted differently.
 // An entry of another version is ignored, since its count would skip other records.
-const readerVersion = 4
+const readerVersion = 5
 
 // checkpointHeader is the first line of a checkpoint file.
 type checkpointHeader struct {

@@ -46,12 +46,10 @@ type inputFile struct {
 	version fileVersion
 	// isModified reports that the file was read in another version.
 	isModified atomic.Bool
-	// hasUnknownMethod reports a skipped response that a later run may commit, given a new file or AssumesGET.
+	// hasUnknownMethod reports a rejected response that a later run may commit, given a new file or AssumesGET.
 	hasUnknownMethod atomic.Bool
 	// isReordered reports that a record of a stream has overtaken another.
 	isReordered atomic.Bool
-	// hasIndexedRequests reports that the resolver has the requests of the file.
-	hasIndexedRequests bool
 	// requests is nil unless the file is a stream that this run reads.
 	requests *streamRequests
 	// isPostponed is set from errPostponed until the second pass, which omits the first deliveredCount records.

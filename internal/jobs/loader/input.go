@@ -200,7 +200,6 @@ func (r *inputReader) addRecord(ctx context.Context, source recordSource, record
 	case record.Line != nil:
 		return r.pipeline.addLine(ctx, source, record.Line, 0)
 	case record.Change == nil:
-		r.reportUnknownMethod(source, record.SkipReason)
 		return r.pipeline.addSkip(ctx, source, record.SkipReason)
 	}
 	*line = jsonl.AppendLine((*line)[:0], record.Change)

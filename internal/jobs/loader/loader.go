@@ -40,9 +40,8 @@ type Config struct {
 	// Send commits one request body, with retries. Calls are concurrent. If attemptCount
 	// is 1, body is reused after the call.
 	Send func(ctx context.Context, body []byte) (response *api.IngestResponse, attemptCount int, err error)
-	// Report receives an unescaped message for each rejected record, for each response whose method is
-	// unknown, for each unreadable or ignored file, and for a stream whose responses wait for its end.
-	// Calls are sequential.
+	// Report receives an unescaped message for each rejected record, for each unreadable or ignored
+	// file, and for a stream whose responses wait for its end. Calls are sequential.
 	Report func(message string)
 	// Acknowledge, unless nil, receives the number of leading records that are committed, skipped or
 	// rejected, each time that it grows. Paths must be one file or stream. Calls are sequential.

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/crawl/warc"
+	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/internal/api"
 )
 
@@ -195,7 +195,7 @@ func TestCheckpointRetriesResponseWhoseRequestArrivesInLaterFile(t *testing.T) {
 			formatWARCRecord("WARC-Type: response\r\nWARC-Concurrent-To: <urn:a>\r\n", "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n\r\n"))
 	load := newTestLoad(directory)
 	load.CheckpointPath = filepath.Join(t.TempDir(), "checkpoint")
-	require.EqualValues(t, 1, load.runLoad(t, nil).SkippedByReason[warc.SkipMissingRequest])
+	require.EqualValues(t, 1, load.runLoad(t, nil).RejectedByReason[crawl.ReasonMissingRequest])
 	writeFile(t, filepath.Join(directory, "2.warc"), formatWARCRecord("WARC-Type: request\r\nWARC-Record-ID: <urn:a>\r\n", request))
 	require.EqualValues(t, 1, load.runLoad(t, nil).Committed)
 	require.Zero(t, load.runLoad(t, nil).Committed)
@@ -210,7 +210,7 @@ func TestCheckpointRetriesRevisitWhoseRequestArrivesInLaterFile(t *testing.T) {
 			strings.Replace(formatWARCRecord("WARC-Type: request\r\n", request), "example.com", "example.org", 1))
 	load := newTestLoad(directory)
 	load.CheckpointPath = filepath.Join(t.TempDir(), "checkpoint")
-	require.EqualValues(t, 1, load.runLoad(t, nil).SkippedByReason[warc.SkipMissingRequest])
+	require.EqualValues(t, 1, load.runLoad(t, nil).RejectedByReason[crawl.ReasonMissingRequest])
 	writeFile(t, filepath.Join(directory, "1.warc"), formatWARCRecord("WARC-Type: request\r\nWARC-Record-ID: <urn:a>\r\n", request))
 	require.EqualValues(t, 1, load.runLoad(t, nil).Committed)
 	require.Zero(t, load.runLoad(t, nil).Committed)

@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/input"
 	"github.com/cutwater/cutwater/crawl/warc"
 )
@@ -23,17 +23,8 @@ func newUnreadRequestsError(file *inputFile, cause error) error {
 // newRequestFinder returns the FindRequest of a file or stream. Its first call reads the regular
 // files again, so a crawl whose requests are all linked to their responses pays nothing.
 func (r *inputReader) newRequestFinder(ctx context.Context, file *inputFile) func(*warc.Exchange) (warc.RequestKinds, error) {
-	indexRequests := sync.OnceValue(func() error {
-		r.indexAllRequestsOnce(ctx)
-		if file.info == nil || file.hasIndexedRequests {
-			return nil
-		}
-		return r.indexFileRequests(ctx, file, true)
-	})
 	return func(response *warc.Exchange) (warc.RequestKinds, error) {
-		if err := indexRequests(); err != nil {
-			return 0, err
-		}
+		r.indexAllOnce.Do(func() { r.indexAllError = r.indexAllRequests(ctx) })
 		if r.hasIncompleteStream() && r.resolver.FindLinkedRequest(response) == 0 {
 			// A file that blocked here would hold the budget that the streams need.
 			if file.info != nil {
@@ -53,10 +44,6 @@ func (r *inputReader) newRequestFinder(ctx context.Context, file *inputFile) fun
 	}
 }
 
-func (r *inputReader) indexAllRequestsOnce(ctx context.Context) {
-	r.indexAllOnce.Do(func() { r.indexAllError = r.indexAllRequests(ctx) })
-}
-
 // indexAllRequests reads all files that it can, and returns the error of one that it cannot list or read.
 func (r *inputReader) indexAllRequests(ctx context.Context) error {
 	var group errgroup.Group
@@ -65,7 +52,7 @@ func (r *inputReader) indexAllRequests(ctx context.Context) error {
 		group.Go(func() error {
 			err := cmp.Or(context.Cause(ctx), file.listingError)
 			if err == nil && file.info != nil {
-				err = r.indexFileRequests(ctx, file, false)
+				err = r.indexFileRequests(ctx, file)
 			}
 			if err != nil {
 				return newUnreadRequestsError(file, err)
@@ -76,28 +63,20 @@ func (r *inputReader) indexAllRequests(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (r *inputReader) indexFileRequests(ctx context.Context, file *inputFile, isExhaustive bool) error {
+func (r *inputReader) indexFileRequests(ctx context.Context, file *inputFile) error {
 	stream, err := file.openContent(ctx)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = stream.Close() }()
-	file.hasIndexedRequests, err = r.resolver.IndexRequests(ctx, stream, isExhaustive)
-	return err
+	return r.resolver.IndexRequests(ctx, stream)
 }
 
-// unknownMethodCauses explains each skip reason of a response that may be a page.
-var unknownMethodCauses = map[string]string{
-	warc.SkipMissingRequest:   "the request of this response is not in the input",
-	warc.SkipAmbiguousRequest: "no ID links this response to one of the differing requests for its URL",
-}
-
+// hasUnknownMethod reports a rejection that another file or AssumesGET may resolve.
 func hasUnknownMethod(record input.Record) bool {
-	return record.SkipReason != "" && unknownMethodCauses[record.SkipReason] != ""
-}
-
-func (r *inputReader) reportUnknownMethod(source recordSource, skipReason string) {
-	if cause := unknownMethodCauses[skipReason]; cause != "" {
-		r.pipeline.reportMessage(fmt.Sprintf("%s: %s: skipped, since %s; --assume-get accepts it (%s)", source.file.getName(), source.position, cause, skipReason))
+	if record.Err == nil {
+		return false
 	}
+	reason := crawl.GetReason(record.Err)
+	return reason == crawl.ReasonMissingRequest || reason == crawl.ReasonAmbiguousRequest
 }

@@ -11,12 +11,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl/input"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 const (
@@ -45,7 +43,7 @@ func TestAdjacentGETDoesNotHideRequestInAnotherFile(t *testing.T) {
 	} {
 		summary := newTestLoad(writeFiles(t, contents...)...).runLoad(t, nil)
 		require.Zero(t, summary.Committed, expectedReason)
-		require.Contains(t, summary.SkippedByReason, expectedReason)
+		require.Positive(t, summary.SkippedByReason[expectedReason]+summary.RejectedByReason[expectedReason], expectedReason)
 	}
 }
 
@@ -182,14 +180,16 @@ func TestRevisitDoesNotTakeOlderOriginalWhileInputIsUnreadable(t *testing.T) {
 		return regexp.MustCompile(`WARC-Date: \d+`).ReplaceAllString(exchange, "WARC-Date: "+year)
 	}
 	const notModifiedBlock = "HTTP/1.1 304 Not Modified\r\n\r\n"
-	profileByBlock := map[string]string{notModifiedBlock: "server-not-modified", "": "identical-payload-digest"}
+	profileByBlock := map[string]string{
+		notModifiedBlock: "server-not-modified", "": "identical-payload-digest", pageBlock: "identical-payload-digest",
+	}
 	for name, testCase := range map[string]struct {
 		reference, block                   string
 		unreadableIndex, expectedLinkCount int
 	}{
 		"named original is unreadable":        {"WARC-Refers-To: <urn:new>\r\n", notModifiedBlock, 1, 0},
 		"unnamed original is unreadable":      {"", notModifiedBlock, 1, 0},
-		"named original is readable":          {"WARC-Refers-To: <urn:new>\r\n", "", 3, 2},
+		"named original is readable":          {"WARC-Refers-To: <urn:new>\r\n", pageBlock, 3, 2},
 		"unnamed original, no HTTP header":    {"WARC-Refers-To-Date: 2020-01-01T00:00:00Z\r\n", "", 1, 0},
 		"named original of a 304 is readable": {"WARC-Refers-To: <urn:new>\r\n", notModifiedBlock, 3, 1},
 	} {
@@ -228,14 +228,9 @@ func TestNotModifiedStaysPendingWhileLaterRevisitIsUnreadable(t *testing.T) {
 	load.CheckpointPath = filepath.Join(t.TempDir(), "checkpoint")
 	require.False(t, load.runLoadWithUnreadableFile(t, paths[1]).Complete)
 	require.True(t, load.runLoad(t, nil).Complete)
-	var confirmedLines []string
 	for line := range load.lines {
-		if strings.Contains(line, `"2022-`) && strings.Contains(line, "/link") {
-			confirmedLines = append(confirmedLines, line)
-		}
+		require.Equal(t, strings.Contains(line, `"2020-`), strings.Contains(line, "noindex"), line)
 	}
-	require.Len(t, confirmedLines, 1)
-	require.NotContains(t, confirmedLines[0], "noindex")
 }
 
 func TestResponseIsNotCommittedWhilePathOfItsPOSTIsAbsent(t *testing.T) {
@@ -282,7 +277,7 @@ func TestPipedResponseFindsRequestInFile(t *testing.T) {
 
 func TestPipedResponseIsPairedAsThatOfFile(t *testing.T) {
 	post, response := formatWARCRecord("WARC-Type: request\r\n", postBlock), formatWARCRecord("WARC-Type: response\r\n", pageBlock)
-	laterPost := strings.Replace(post, "T00:", "T05:", 1)
+	laterPost := strings.ReplaceAll(post+response, "T00:", "T05:")
 	require.EqualValues(t, 1, runLoadWithStdin(t, formatWARCRecord("WARC-Type: request\r\n", getBlock)+response, writeFiles(t, laterPost)...).Committed)
 
 	load := newTestLoad(append(writeFiles(t, post), StdinPath)...)
@@ -309,13 +304,11 @@ func compressText(t *testing.T, text string) string {
 
 func truncateText(text string) string { return text[:len(text)-8] }
 
-func TestDamagedFileLeavesUnrelatedCrawlCommitted(t *testing.T) {
+func TestDamageThatHidesNoRequestLeavesOtherCrawlCommitted(t *testing.T) {
 	response := formatWARCRecord(responseFields, pageBlock)
 	for name, content := range map[string]string{
 		"response without a warcinfo": truncateText(response),
 		"truncated warcinfo":          warcinfoRecord[:30],
-		"first request":               truncateText(warcinfoRecord + formatWARCRecord("WARC-Type: request\r\n", getBlock)),
-		"unknown format":              "BZh91AY&SY",
 		"truncated gzip of lines":     truncateText(compressText(t, "{}\n")),
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -336,44 +329,56 @@ func TestResponseIsNotCommittedWhileFileOfItsPOSTIsDamaged(t *testing.T) {
 		"truncated gzip file": truncateText(compressText(t, warcinfoRecord+post)),
 		"wrong first byte":    "S" + post[1:],
 		"invalid type field":  strings.Replace(post, "WARC-Type:", "WARC-Type>", 1),
+		"unknown format":      "BZh91AY&SY",
+		"after JSON Lines":    "{}\n" + post,
+		"ZIP entry":           strings.Replace(archiveText(t, warcinfoRecord+post), "POST", "PAST", 1),
 	} {
 		t.Run(name, func(t *testing.T) {
-			summary := newTestLoad(writeFiles(t, content, formatWARCRecord(responseFields, pageBlock))...).runLoad(t, nil)
-			require.Positive(t, summary.Rejected)
-			knownbug.ExpectFailure(t, "cut-request-file-commits-post-response", func(t require.TestingT) { require.Zero(t, summary.Committed) })
+			response := formatWARCRecord(responseFields, pageBlock)
+			paths := writeFiles(t, content, response)
+			load := newTestLoad(paths...)
+			summaries := []*Summary{load.runLoad(t, nil), runLoadWithStdin(t, response, paths[0])}
+			if name != "after JSON Lines" { // No response waits for the end of such a pipe.
+				summaries = append(summaries, runLoadWithStdin(t, content, paths[1]))
+			}
+			for _, summary := range summaries {
+				require.EqualValues(t, 1, summary.RejectedByReason["request_missing"])
+			}
+			require.NotContains(t, fmt.Sprint(load.lines), "example")
+			require.Contains(t, fmt.Sprint(load.messages), "damaged or unrecognized input; --assume-get accepts it")
+			load.Overrides.AssumesGET = true
+			require.Zero(t, load.runLoad(t, nil).RejectedByReason["request_missing"])
+			require.Contains(t, fmt.Sprint(load.lines), "example")
 		})
 	}
 }
 
-func TestPOSTWithResponseInOtherFileLeavesLaterResponseCommitted(t *testing.T) {
+func TestOnlyUnmatchedPOSTLeavesLaterResponseInDoubt(t *testing.T) {
 	post, response := formatWARCRecord(postFields, postBlock), formatWARCRecord(responseFields, pageBlock)
 	later := formatWARCRecord("WARC-Type: response\r\nWARC-Date: 2020-01-01T12:00:00Z\r\n", pageBlock)
 	require.EqualValues(t, 1, newTestLoad(writeFiles(t, post+response, later)...).runLoad(t, nil).Committed)
-	summary := newTestLoad(writeFiles(t, post, response, later)...).runLoad(t, nil)
-	knownbug.ExpectFailure(t, "post-answered-in-other-file-skips-get", func(t require.TestingT) { require.EqualValues(t, 1, summary.Committed) })
+	require.EqualValues(t, 1, newTestLoad(writeFiles(t, post, response, later)...).runLoad(t, nil).Committed)
+	summary := newTestLoad(writeFiles(t, post, later)...).runLoad(t, nil)
+	require.Equal(t, map[string]int64{"request_ambiguous": 1}, summary.RejectedByReason)
 }
 
 func TestPOSTInOtherFileIsFoundAfterManyOtherRecords(t *testing.T) {
-	countCommittedPages := func(metadataCount int) int64 {
-		requests := strings.Repeat(formatWARCRecord("WARC-Type: metadata\r\n", "via: seed"), metadataCount) + formatWARCRecord(postFields, postBlock)
-		return newTestLoad(writeFiles(t, requests, formatWARCRecord(responseFields, pageBlock))...).runLoad(t, nil).Committed
-	}
-	require.Zero(t, countCommittedPages(90))
-	committedCount := countCommittedPages(120)
-	knownbug.ExpectFailure(t, "requests-after-100-records-are-not-found", func(t require.TestingT) { require.Zero(t, committedCount) })
+	requests := strings.Repeat(formatWARCRecord("WARC-Type: metadata\r\n", "via: seed"), windowRecordCount+1) +
+		formatWARCRecord(postFields, postBlock)
+	summary := newTestLoad(writeFiles(t, requests, formatWARCRecord(responseFields, pageBlock))...).runLoad(t, nil)
+	require.EqualValues(t, 1, summary.SkippedByReason["non_get"])
 }
 
-func TestResponseIsNotCommittedWhileZIPEntryOfItsPOSTIsDamaged(t *testing.T) {
+// archiveText returns a ZIP file whose only entry has text, uncompressed.
+func archiveText(t *testing.T, text string) string {
 	var archive bytes.Buffer
 	writer := zip.NewWriter(&archive)
 	entry, err := writer.CreateHeader(&zip.FileHeader{Name: "requests.warc", Method: zip.Store})
 	require.NoError(t, err)
-	_, err = entry.Write([]byte(warcinfoRecord + formatWARCRecord(postFields, postBlock)))
+	_, err = entry.Write([]byte(text))
 	require.NoError(t, err)
 	require.NoError(t, writer.Close())
-	summary := newTestLoad(writeFiles(t, strings.Replace(archive.String(), "POST", "PAST", 1), formatWARCRecord(responseFields, pageBlock))...).runLoad(t, nil)
-	require.EqualValues(t, 1, summary.Rejected)
-	knownbug.ExpectFailure(t, "cut-request-file-commits-post-response", func(t require.TestingT) { require.Zero(t, summary.Committed) })
+	return archive.String()
 }
 
 func TestRevisitTakesNoHeaderOfOriginalWhoseRequestIsDamaged(t *testing.T) {
@@ -383,10 +388,8 @@ func TestRevisitTakesNoHeaderOfOriginalWhoseRequestIsDamaged(t *testing.T) {
 	for name, content := range map[string]string{"wrong digest": original + post, "truncated": truncateText(original + post)} {
 		t.Run(name, func(t *testing.T) {
 			fileResult, pipeResult := newTestLoad(writeFiles(t, content)[0], revisitPath).runLoad(t, nil), runLoadWithStdin(t, content, revisitPath)
-			knownbug.ExpectFailure(t, "headerless-revisit-takes-header-of-post", func(t require.TestingT) {
-				assert.Contains(t, fileResult.SkippedByReason, "revisit_unresolved", "file")
-				assert.Contains(t, pipeResult.SkippedByReason, "revisit_unresolved", "pipe")
-			})
+			require.Contains(t, fileResult.SkippedByReason, "revisit_unresolved", "file")
+			require.Contains(t, pipeResult.SkippedByReason, "revisit_unresolved", "pipe")
 		})
 	}
 }

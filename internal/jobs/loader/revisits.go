@@ -33,9 +33,11 @@ func (r *inputReader) resolveRevisits(ctx context.Context, files []*inputFile) e
 	} else if err := r.resolver.GetError(); err != nil {
 		return r.reportUnresolvedFiles(ctx, files, err)
 	}
-	err := r.resolver.SearchOriginals(ctx, func() error {
-		regularFiles := slices.DeleteFunc(slices.Clone(files), func(file *inputFile) bool { return file.info == nil || file.err != nil })
-		return r.visitFiles(ctx, regularFiles, func(_ *inputFile, stream io.Reader) error { return r.resolver.FindOriginals(ctx, stream) })
+	regularFiles := slices.DeleteFunc(slices.Clone(files), func(file *inputFile) bool {
+		return file.info == nil || file.err != nil
+	})
+	err := r.visitFiles(ctx, regularFiles, func(_ *inputFile, stream io.Reader) error {
+		return r.resolver.FindOriginals(ctx, stream)
 	})
 	if errors.Is(err, input.ErrTemporaryFile) {
 		return r.reportUnresolvedFiles(ctx, files, err)
@@ -48,7 +50,7 @@ func (r *inputReader) resolveRevisits(ctx context.Context, files []*inputFile) e
 	needsRetry, hasUnresolvedRevisit := make([]bool, len(files)), make([]bool, len(files))
 	err = r.resolver.ReadRecords(ctx, r.budget, func(fileIndex int, record input.Record) error {
 		hasUnresolvedRevisit[fileIndex] = hasUnresolvedRevisit[fileIndex] || record.Revisit != nil
-		needsRetry[fileIndex] = needsRetry[fileIndex] || record.Revisit != nil || record.Err != nil || hasUnknownMethod(record)
+		needsRetry[fileIndex] = needsRetry[fileIndex] || record.Revisit != nil || record.Err != nil
 		source := recordSource{file: files[fileIndex], position: record.Position, isDeferred: true}
 		if notModified := warc.NewNotModifiedRecord(record.Revisit, time.Now()); notModified != nil {
 			if err := r.addRecord(ctx, source, input.Record{Change: notModified}, &line); err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cutwater/cutwater/crawl/input"
 	"github.com/cutwater/cutwater/crawl/jsonl"
+	"github.com/cutwater/cutwater/crawl/warc"
 	"github.com/cutwater/cutwater/internal/jobs/location"
 )
 
@@ -55,8 +56,11 @@ func (l *Loader) ReadSample(ctx context.Context, maxBytes int) []byte {
 // readFileSample reads evenly spaced parts of a local file of plain JSON Lines, which may be sorted by
 // URL, and the start of any other.
 func (l *Loader) readFileSample(ctx context.Context, file *inputFile, budget *input.Budget, maxBytes int) (lines []byte) {
-	// With AssumesGET, no response waits for its request.
-	options := input.Options{Overrides: input.Overrides{AssumesGET: true, IgnoresDigests: l.config.Overrides.IgnoresDigests}, Budget: budget}
+	// The method does not matter to a sample, so no response waits for the end of the file.
+	options := input.Options{
+		Overrides: l.config.Overrides, Budget: budget,
+		FindRequest: func(*warc.Exchange) (warc.RequestKinds, error) { return warc.RequestPage, nil },
+	}
 	_ = new(inputReader).visitFile(ctx, file, func(_ *inputFile, stream io.Reader) error {
 		content, isSeekable := stream.(io.ReaderAt)
 		if !isSeekable || !startsWithObject(content) {
