@@ -48,8 +48,11 @@ func (s server) handleHeartbeat(l *leader, request *pb.HeartbeatRequest) (*pb.He
 	if err := l.stores.RecordHeartbeat(request.Store.GetNodeId(), request); err != nil {
 		return nil, err
 	}
-	l.term.Logger.Debug("store reported its delays", "store", request.Store.GetName(), "store_id", request.Store.GetNodeId(), "peak_us", request.DelayUs,
-		"mean_sync_us", request.MeanSyncUs, "mean_loop_delay_us", request.MeanLoopDelayUs, "append_delays_us", request.AppendDelaysUs)
+	l.term.Logger.Debug("store reported its delays",
+		"store", request.Store.GetName(), "store_id", request.Store.GetNodeId(), "round_trip_us", request.RoundTripUs,
+		"mean_sync_us", request.MeanSyncUs, "peak_disk_delay_us", request.PeakDiskDelayUs,
+		"mean_loop_delay_us", request.MeanLoopDelayUs, "peak_loop_delay_us", request.PeakLoopDelayUs,
+		"append_delays_us", request.AppendDelaysUs)
 	l.collector.RecordHeartbeat(request)
 	l.recorder.RecordHeartbeat(request)
 	if err := s.adoptClusterVersion(l, request); err != nil {

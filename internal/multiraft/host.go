@@ -132,14 +132,12 @@ type Host struct {
 	closing                     chan struct{}
 	// tasks counts snapshot transfers and truncations; loops, the permanent goroutines.
 	tasks, loops sync.WaitGroup
-	// writeStart is nil unless the log is being written. longestDelay and longestStall
-	// are of type time.Duration.
-	writeStart    atomic.Pointer[time.Time]
-	overdueWrite  health.OverdueWrite
-	longestDelay  atomic.Int64
-	meanDelays    meanDelays
-	longestStall  atomic.Int64
-	syncDurations prometheus.Histogram
+	// writeStart is nil unless the log is being written. longestStall is a time.Duration.
+	writeStart                         atomic.Pointer[time.Time]
+	overdueWrite                       health.OverdueWrite
+	syncDelays, diskDelays, loopDelays delayMeter
+	longestStall                       atomic.Int64
+	syncDurations                      prometheus.Histogram
 	// retentionBytes is Config.LogRetentionBytes, within the bound of Config.LogSpace.
 	retentionBytes atomic.Int64
 	// lastSyncDuration is the time.Duration of the last log write with an fsync.
@@ -216,7 +214,7 @@ func (h *Host) runEventLoop() {
 			return
 		case tickTime := <-ticker.C:
 			isTick = true
-			h.recordLoopDelay(time.Since(tickTime))
+			h.loopDelays.addSample(time.Since(tickTime))
 			h.truncateLogs()
 			h.updateStalls()
 			isRoundDue := h.prober.Tick()

@@ -113,10 +113,10 @@ func (h *Host) writeUpdates(updates []raftlog.Update, mustSync, mustMarkTail boo
 		h.syncDurations.Observe(duration.Seconds())
 		h.config.IOBudget.RecordLogSync(duration)
 		h.lastSyncDuration.Store(int64(duration))
-		h.meanDelays.sync.addSample(duration)
+		h.syncDelays.addSample(duration)
 		h.overdueWrite.RecordWrite(duration, timing.StallTimeout)
 	}
-	h.recordDelay(duration)
+	h.diskDelays.addSample(duration)
 	if duration >= slowWriteDuration {
 		h.config.Logger.Warn("log write was slow", "duration", duration)
 	}

@@ -87,7 +87,7 @@ func (h *Host) updateStalls() {
 	}
 	h.longestStall.Store(longest)
 	if time.Duration(longest) >= timing.StallTimeout {
-		h.recordDelay(time.Duration(longest))
+		h.diskDelays.addSample(time.Duration(longest))
 	}
 }
 
@@ -135,23 +135,6 @@ func (h *Host) CheckProgress() error {
 	}
 	return h.overdueWrite.CheckLastWrite("the Raft log", h.getPendingWriteAge())
 }
-
-// recordDelay may lose a concurrent sample, which the next one makes up for.
-func (h *Host) recordDelay(delay time.Duration) {
-	h.longestDelay.Store(max(h.longestDelay.Load(), int64(delay)))
-}
-
-// TakeLongestDelay returns the longest log write or disk read, finished or not, overdue
-// apply, or wait of a tick for the event loop, since the last call.
-func (h *Host) TakeLongestDelay() time.Duration {
-	if h.config.TakeLongestRead != nil {
-		h.recordDelay(h.config.TakeLongestRead())
-	}
-	return max(h.getPendingWriteAge(), time.Duration(h.longestDelay.Swap(0)))
-}
-
-// TakeAppendDelays is transport.Transport.TakeAppendDelays.
-func (h *Host) TakeAppendDelays() map[uint64]int64 { return h.transport.TakeAppendDelays() }
 
 // SetSlow makes the replicas of this node campaign after all other followers of a failed leader.
 func (h *Host) SetSlow(isSlow bool) { h.isSlow.Store(isSlow) }

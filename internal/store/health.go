@@ -116,8 +116,8 @@ func (h *heartbeater) applySlowStores(response *pb.HeartbeatResponse) {
 // commits nothing without their registry, but its Raft heartbeats keep the followers from campaigning.
 // If the other voters are no quorum, this store requests transfers. It does not if its own heartbeats
 // have been late, since slow coordinators make all stores look silent.
-func (h *heartbeater) replaceSilentLeaders(response *pb.HeartbeatResponse, roundTrip time.Duration) {
-	if roundTrip >= timing.StoreSuspectTimeout {
+func (h *heartbeater) replaceSilentLeaders(response *pb.HeartbeatResponse) {
+	if h.roundTrip >= timing.StoreSuspectTimeout {
 		h.lateResponseTime = time.Now()
 	}
 	requestsTransfers := time.Since(h.lateResponseTime) >= timing.SilentLeaderTimeout

@@ -31,8 +31,6 @@ const (
 	reportTolerance = 0.02
 	// minReportedLoad keeps nearly idle shards from reporting every fluctuation.
 	minReportedLoad = 100
-	// peakDelayDuration is how long a delay is reported, unless a longer one follows.
-	peakDelayDuration = time.Second
 )
 
 // heartbeater tells the coordinator what has changed on the store.
@@ -44,12 +42,11 @@ type heartbeater struct {
 	reported        map[uint64]*pb.ShardReport
 	// leaderlessSince is replaced, not modified, because scrapes read it.
 	leaderlessSince atomic.Pointer[map[*replica.Replica]time.Time]
-	// peakDelay is the longest delay of the Raft host, or heartbeat round trip, since peakDelayTime.
-	peakDelay     time.Duration
-	peakDelayTime time.Time
-	slow          slowState
-	watermarks    dispatch.WatermarkSampler
-	limitRequest  atomic.Pointer[limitRequest]
+	// roundTrip is the duration of the last exchange.
+	roundTrip    time.Duration
+	slow         slowState
+	watermarks   dispatch.WatermarkSampler
+	limitRequest atomic.Pointer[limitRequest]
 	// lateResponseTime is the end of the last exchange that took timing.StoreSuspectTimeout.
 	lateResponseTime time.Time
 	// laggingReplicaCount is that of the last response.
@@ -73,13 +70,11 @@ func (h *heartbeater) run() {
 			}
 			return
 		}
-		if delay := max(time.Since(startTime), h.host.TakeLongestDelay()); delay >= h.peakDelay || startTime.Sub(h.peakDelayTime) >= peakDelayDuration {
-			h.peakDelay, h.peakDelayTime = delay, startTime
-		}
+		h.roundTrip = time.Since(startTime)
 		h.recordLastTimestamp()
 		h.trackLimitRequest(response)
 		h.applySlowStores(response)
-		h.replaceSilentLeaders(response, time.Since(startTime))
+		h.replaceSilentLeaders(response)
 		h.refillCommitRegistry(response)
 		if response.FirstShard != nil {
 			h.replicas.CreateFirstReplica(response.FirstShard)
@@ -151,7 +146,7 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		LeaderlessRows:   h.listLeaderlessRows(),
 		Events:           h.events.GetTotals(),
 		UptimeMs:         time.Since(h.startTime).Milliseconds(),
-		DelayUs:          h.peakDelay.Microseconds(),
+		RoundTripUs:      h.roundTrip.Microseconds(),
 		Generation:       h.node.GetGeneration(),
 		LastTimestamp:    h.router.GetLastTimestamp(),
 		RecoveryWaits:    h.node.ListRecoveryWaits(),
@@ -175,10 +170,8 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 	request.CoordinatorPosition = h.coordinatorPosition.Load()
 	request.Disk.LogBytes = h.node.GetLogBytes()
 	request.Disk.GarbageBytes, request.Disk.MaxRunCount = h.engine.GetCompactionDebt()
-	if request.IsCatchingUp = h.node.CheckReadiness() != nil; !request.IsCatchingUp {
-		request.AppendDelaysUs = h.host.TakeAppendDelays()
-		syncDuration, loopDelay := h.host.TakeMeanDelays()
-		request.MeanSyncUs, request.MeanLoopDelayUs = syncDuration.Microseconds(), loopDelay.Microseconds()
+	if request.IsCatchingUp = h.node.CheckReadiness() != nil; h.host != nil {
+		h.host.ReportDelays(request)
 	}
 	reported := map[uint64]*pb.ShardReport{}
 	for _, l := range h.leaders.ListLeaders() {

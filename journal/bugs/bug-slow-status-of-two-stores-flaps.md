@@ -6,6 +6,6 @@
 
 **Cause.** The median of the fsyncs omits idle stores. While the other copyset is idle, the two are the median, so their delay is not severe, and they get leaders again.
 
-**Status.** Open, and no fix was tried. The last fsync of an idle store could count, but would make every active store an outlier when a shared disk becomes slow.
+**Fix.** The median counts each slow store as undelayed, so a slow store is compared with the others. Counting the last fsync of an idle store would have made every active store an outlier when a shared disk becomes slow. Omitting the slow stores failed a test with three stores: the median of the other two was the delayed one.
 
-**Test.** `TestSeverelyDelayedStoresStaySlowWhileOthersAreIdle`, marked as expected to fail.
+**Test.** `TestSeverelyDelayedStoresStaySlowWhileOthersAreIdle`.

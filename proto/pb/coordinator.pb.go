@@ -1596,8 +1596,11 @@ type HeartbeatRequest struct {
 	LeaderlessRows [][]byte `protobuf:"bytes,5,rep,name=leaderless_rows,json=leaderlessRows,proto3" json:"leaderless_rows,omitempty"`
 	// Event counts since the store started.
 	Events map[string]uint64 `protobuf:"bytes,6,rep,name=events,proto3" json:"events,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The longest recent log write, wait for the event loop or heartbeat round trip.
-	DelayUs int64 `protobuf:"varint,7,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
+	// That of the previous heartbeat.
+	RoundTripUs int64 `protobuf:"varint,7,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	// The longest recent disk operation or stall of a replica's applies, and wait of a tick for the event loop.
+	PeakDiskDelayUs int64 `protobuf:"varint,612,opt,name=peak_disk_delay_us,json=peakDiskDelayUs,proto3" json:"peak_disk_delay_us,omitempty"`
+	PeakLoopDelayUs int64 `protobuf:"varint,613,opt,name=peak_loop_delay_us,json=peakLoopDelayUs,proto3" json:"peak_loop_delay_us,omitempty"`
 	// The means since the last heartbeat of the log's fsyncs, and of a tick's wait for the event loop.
 	// Each is zero without a sample.
 	MeanSyncUs      int64 `protobuf:"varint,610,opt,name=mean_sync_us,json=meanSyncUs,proto3" json:"mean_sync_us,omitempty"`
@@ -1727,9 +1730,23 @@ func (x *HeartbeatRequest) GetEvents() map[string]uint64 {
 	return nil
 }
 
-func (x *HeartbeatRequest) GetDelayUs() int64 {
+func (x *HeartbeatRequest) GetRoundTripUs() int64 {
 	if x != nil {
-		return x.DelayUs
+		return x.RoundTripUs
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetPeakDiskDelayUs() int64 {
+	if x != nil {
+		return x.PeakDiskDelayUs
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetPeakLoopDelayUs() int64 {
+	if x != nil {
+		return x.PeakLoopDelayUs
 	}
 	return 0
 }
@@ -4850,7 +4867,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x14deletion_spare_bytes\x18\x03 \x01(\x03R\x12deletionSpareBytes\x12!\n" +
 	"\fleader_count\x18\x04 \x01(\x03R\vleaderCount\x12#\n" +
 	"\rbacklog_bytes\x18\x05 \x01(\x03R\fbacklogBytes\x120\n" +
-	"\x14is_indexing_rejected\x18\x06 \x01(\bR\x12isIndexingRejected\"\xa7\x0f\n" +
+	"\x14is_indexing_rejected\x18\x06 \x01(\bR\x12isIndexingRejected\"\x8c\x10\n" +
 	"\x10HeartbeatRequest\x12Q\n" +
 	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
 	"\n" +
@@ -4859,8 +4876,10 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\x12/\n" +
 	"\areports\x18\x04 \x03(\v2\x15.cutwater.ShardReportR\areports\x12'\n" +
 	"\x0fleaderless_rows\x18\x05 \x03(\fR\x0eleaderlessRows\x12>\n" +
-	"\x06events\x18\x06 \x03(\v2&.cutwater.HeartbeatRequest.EventsEntryR\x06events\x12\x19\n" +
-	"\bdelay_us\x18\a \x01(\x03R\adelayUs\x12!\n" +
+	"\x06events\x18\x06 \x03(\v2&.cutwater.HeartbeatRequest.EventsEntryR\x06events\x12\"\n" +
+	"\rround_trip_us\x18\a \x01(\x03R\vroundTripUs\x12,\n" +
+	"\x12peak_disk_delay_us\x18\xe4\x04 \x01(\x03R\x0fpeakDiskDelayUs\x12,\n" +
+	"\x12peak_loop_delay_us\x18\xe5\x04 \x01(\x03R\x0fpeakLoopDelayUs\x12!\n" +
 	"\fmean_sync_us\x18\xe2\x04 \x01(\x03R\n" +
 	"meanSyncUs\x12,\n" +
 	"\x12mean_loop_delay_us\x18\xe3\x04 \x01(\x03R\x0fmeanLoopDelayUs\x12X\n" +

@@ -501,7 +501,9 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.ClusterId = m.ClusterId
 	r.Store = m.Store.CloneVT()
 	r.DirectoryVersion = m.DirectoryVersion
-	r.DelayUs = m.DelayUs
+	r.RoundTripUs = m.RoundTripUs
+	r.PeakDiskDelayUs = m.PeakDiskDelayUs
+	r.PeakLoopDelayUs = m.PeakLoopDelayUs
 	r.MeanSyncUs = m.MeanSyncUs
 	r.MeanLoopDelayUs = m.MeanLoopDelayUs
 	r.IsCatchingUp = m.IsCatchingUp
@@ -2344,7 +2346,7 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 			return false
 		}
 	}
-	if this.DelayUs != that.DelayUs {
+	if this.RoundTripUs != that.RoundTripUs {
 		return false
 	}
 	if this.UptimeMs != that.UptimeMs {
@@ -2452,6 +2454,12 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		return false
 	}
 	if this.MeanLoopDelayUs != that.MeanLoopDelayUs {
+		return false
+	}
+	if this.PeakDiskDelayUs != that.PeakDiskDelayUs {
+		return false
+	}
+	if this.PeakLoopDelayUs != that.PeakLoopDelayUs {
 		return false
 	}
 	if this.StallCause != that.StallCause {
@@ -5525,6 +5533,20 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.PeakLoopDelayUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakLoopDelayUs))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.PeakDiskDelayUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakDiskDelayUs))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.MeanLoopDelayUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeanLoopDelayUs))
 		i--
@@ -5758,8 +5780,8 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
-	if m.DelayUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DelayUs))
+	if m.RoundTripUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripUs))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -9187,8 +9209,8 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
-	if m.DelayUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DelayUs))
+	if m.RoundTripUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundTripUs))
 	}
 	if m.UptimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UptimeMs))
@@ -9279,6 +9301,12 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	}
 	if m.MeanLoopDelayUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MeanLoopDelayUs))
+	}
+	if m.PeakDiskDelayUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeakDiskDelayUs))
+	}
+	if m.PeakLoopDelayUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeakLoopDelayUs))
 	}
 	l = len(m.StallCause)
 	if l > 0 {
@@ -14262,9 +14290,9 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DelayUs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripUs", wireType)
 			}
-			m.DelayUs = 0
+			m.RoundTripUs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -14274,7 +14302,7 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DelayUs |= int64(b&0x7F) << shift
+				m.RoundTripUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15031,6 +15059,44 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MeanLoopDelayUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 612:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakDiskDelayUs", wireType)
+			}
+			m.PeakDiskDelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeakDiskDelayUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 613:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakLoopDelayUs", wireType)
+			}
+			m.PeakLoopDelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeakLoopDelayUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -26231,9 +26297,9 @@ func (m *HeartbeatRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DelayUs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripUs", wireType)
 			}
-			m.DelayUs = 0
+			m.RoundTripUs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -26243,7 +26309,7 @@ func (m *HeartbeatRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DelayUs |= int64(b&0x7F) << shift
+				m.RoundTripUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -27004,6 +27070,44 @@ func (m *HeartbeatRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MeanLoopDelayUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 612:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakDiskDelayUs", wireType)
+			}
+			m.PeakDiskDelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeakDiskDelayUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 613:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakLoopDelayUs", wireType)
+			}
+			m.PeakLoopDelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeakLoopDelayUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

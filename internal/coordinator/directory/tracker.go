@@ -68,10 +68,13 @@ func newHealthSample(request *pb.HeartbeatRequest, previous Heartbeat) health.St
 		addedDelay = max(time.Since(previous.Time)-sendInterval, 0)
 	}
 	return health.StoreSample{
-		AddedHeartbeatDelay: addedDelay,
-		Delay:               time.Duration(request.DelayUs) * time.Microsecond, AppendDelaysMicroseconds: request.AppendDelaysUs,
-		MeanSyncDuration: time.Duration(request.MeanSyncUs) * time.Microsecond,
-		IsCatchingUp:     request.IsCatchingUp, FormerSlowCause: request.FormerSlowCause,
+		AddedHeartbeatDelay:      addedDelay,
+		RoundTrip:                time.Duration(request.RoundTripUs) * time.Microsecond,
+		PeakLoopDelay:            time.Duration(request.PeakLoopDelayUs) * time.Microsecond,
+		PeakDiskDelay:            time.Duration(request.PeakDiskDelayUs) * time.Microsecond,
+		MeanSyncDuration:         time.Duration(request.MeanSyncUs) * time.Microsecond,
+		AppendDelaysMicroseconds: request.AppendDelaysUs,
+		IsCatchingUp:             request.IsCatchingUp, FormerSlowCause: request.FormerSlowCause,
 	}
 }
 

@@ -10,48 +10,18 @@ import (
 )
 
 const (
-	// A store is slow once a delay of it has exceeded both minSlowDelay and slowDelayFactor
-	// times the median of all stores for some time.
-	minSlowDelay    = 100 * time.Millisecond
-	slowDelayFactor = 5
-	// slowDuration is that time for the store's own peak delay, which one stall raises.
-	slowDuration = 3 * time.Second
-	// slowMeanDuration is that for the mean delay of its links or fsyncs, and spans two heartbeats.
-	slowMeanDuration = 2 * timing.PlacementInterval
-	// A change waits for about ten fsyncs in turn. So a mean above minLastingSyncDuration, which
-	// replaces minSlowDelay, also makes a store slow after slowDuration.
-	minLastingSyncDuration = 25 * time.Millisecond
-	// Undelayed time counts against that at 1/scoreDecayDivisor, so frequent stalls add up.
-	scoreDecayDivisor = 3
-	// minSlowBackoff is how long it stays slow afterwards. Without its leaders it may only
-	// seem to have recovered.
+	// minSlowBackoff is how long a store stays slow after its last symptom. Without its leaders it
+	// may only seem to have recovered.
 	minSlowBackoff = 30 * time.Second
 	// At most one in slowStoreDivisor stores is slow, so that the others can lead for it.
 	slowStoreDivisor = 3
 	// minTransferBackoff follows a slow transfer, which may have left its shard without a leader
 	// for about 10 s. Uneven leaders cost less than repeating that.
 	minTransferBackoff = 2 * time.Minute
-	maxStoreBackoff    = 16 * time.Minute
+	// minSharingBackoff is how long peers that were both delayed then share their leaders.
+	minSharingBackoff = 2 * time.Minute
+	maxStoreBackoff   = 16 * time.Minute
 )
-
-// StoreSample is what a store reports in a heartbeat.
-type StoreSample struct {
-	// Delay is the longest recent log write, disk read, stall, event loop delay or heartbeat call.
-	Delay time.Duration
-	// MeanSyncDuration is that of the log's fsyncs since the last heartbeat, or zero without any.
-	MeanSyncDuration time.Duration
-	// AddedHeartbeatDelay is how much longer the heartbeat was on its way than the previous one. It shows
-	// a queue on the link a round trip before Delay does, and lasts only if the next heartbeat is late too.
-	AddedHeartbeatDelay time.Duration
-	// AppendDelaysMicroseconds has the mean delay of the appends to each peer, by node ID.
-	AppendDelaysMicroseconds map[uint64]int64
-	IsCatchingUp             bool
-	// IsOverdue marks an old sample, whose delays are ignored. A delayed link also delays
-	// heartbeats, so the peers' samples still count for the store.
-	IsOverdue bool
-	// FormerSlowCause is a recent StoreStatus.SlowCause from the monitor of an earlier leader.
-	FormerSlowCause string
-}
 
 // StoreStatus is the result of a ClusterMonitor for one store. Its zero value is a healthy store.
 type StoreStatus struct {
@@ -62,58 +32,65 @@ type StoreStatus struct {
 	IsBalancingSuspended bool
 }
 
-// ClusterMonitor compares the stores of a cluster. It is not safe for concurrent use.
+// slowMark is why a store is slow, with the greatest severity of its symptoms since it has been.
+type slowMark struct {
+	cause    string
+	severity severity
+}
+
+// ClusterMonitor finds the stores whose disks or links are much slower than the others'. It leaves
+// those that lack CPU to the balancer. It is not safe for concurrent use.
 type ClusterMonitor struct {
-	ownDelays, linkDelays, heartbeatDelays, slowSyncs, lastingSyncs outlierTracker
-	// These are keyed by node ID. slowCauses has the slow stores, which are all active in slowStores.
-	slowStores, slowTransfers backoffTable
-	// overloadedStores are exempt from moderate delays; see shareOverload.
-	overloadedStores backoffTable
-	slowCauses       map[uint64]string
+	trackers []*outlierTracker
+	passTime time.Time
+	// The remaining fields are keyed by node ID. stores is as of passTime.
+	stores map[uint64]storeDelays
+	// marks has the slow stores, each of which has an active backoff in slowStores.
+	marks                                    map[uint64]slowMark
+	slowStores, slowTransfers, sharingStores backoffTable
 }
 
 // NewClusterMonitor returns a ClusterMonitor for which all stores are healthy.
 func NewClusterMonitor() *ClusterMonitor {
-	return &ClusterMonitor{
-		ownDelays:        outlierTracker{minDelay: minSlowDelay, maxScore: slowDuration, subject: "its disk, CPU or link to the coordinators"},
-		linkDelays:       outlierTracker{minDelay: minSlowDelay, maxScore: slowMeanDuration, subject: "its network link"},
-		heartbeatDelays:  outlierTracker{minDelay: minSlowDelay, maxScore: slowMeanDuration, subject: "its link to the coordinators"},
-		slowSyncs:        outlierTracker{minDelay: minSlowDelay, maxScore: slowMeanDuration, subject: "its disk", omitsZeros: true},
-		lastingSyncs:     outlierTracker{minDelay: minLastingSyncDuration, maxScore: slowDuration, subject: "its disk", omitsZeros: true},
-		slowStores:       newBackoffTable(minSlowBackoff, maxStoreBackoff),
-		slowTransfers:    newBackoffTable(minTransferBackoff, maxStoreBackoff),
-		overloadedStores: newBackoffTable(minOverloadBackoff, maxStoreBackoff),
-		slowCauses:       map[uint64]string{},
+	m := &ClusterMonitor{
+		marks:         map[uint64]slowMark{},
+		slowStores:    newBackoffTable(minSlowBackoff, maxStoreBackoff),
+		slowTransfers: newBackoffTable(minTransferBackoff, maxStoreBackoff),
+		sharingStores: newBackoffTable(minSharingBackoff, maxStoreBackoff),
 	}
+	for _, symptom := range symptoms {
+		m.trackers = append(m.trackers, &outlierTracker{symptom: symptom})
+	}
+	return m
 }
 
 // ObserveStores takes the last sample of each live or suspect store, and returns the statuses by node ID.
 func (m *ClusterMonitor) ObserveStores(now time.Time, samples map[uint64]StoreSample) map[uint64]StoreStatus {
 	m.slowStores.removeExpired(now)
 	m.slowTransfers.removeExpired(now)
-	m.overloadedStores.removeExpired(now)
-	maps.DeleteFunc(m.slowCauses, func(nodeID uint64, _ string) bool { return !m.slowStores.isActive(now, nodeID) })
-	ownDelays, syncDurations, heartbeatDelays := map[uint64]time.Duration{}, map[uint64]time.Duration{}, map[uint64]time.Duration{}
+	m.sharingStores.removeExpired(now)
+	maps.DeleteFunc(m.marks, func(nodeID uint64, _ slowMark) bool { return !m.slowStores.isActive(now, nodeID) })
+	m.stores, m.passTime = updateDelays(m.stores, now.Sub(m.passTime), samples), now
 	statuses := map[uint64]StoreStatus{}
-	for nodeID, sample := range samples {
-		if !sample.IsOverdue {
-			ownDelays[nodeID], syncDurations[nodeID], heartbeatDelays[nodeID] = sample.Delay, sample.MeanSyncDuration, sample.AddedHeartbeatDelay
+	for _, nodeID := range slices.Sorted(maps.Keys(samples)) {
+		store := m.stores[nodeID]
+		if store.FormerSlowCause != "" && !m.slowStores.isActive(now, nodeID) && !m.isAtLimit(nodeID) {
+			m.markSlow(nodeID, slowMark{cause: store.FormerSlowCause})
 		}
-		statuses[nodeID] = StoreStatus{IsBalancingSuspended: sample.IsCatchingUp || m.slowTransfers.isActive(now, nodeID)}
+		store.isSlow = m.isSlow(nodeID)
+		m.stores[nodeID] = store
+		statuses[nodeID] = StoreStatus{IsBalancingSuspended: store.IsCatchingUp || m.slowTransfers.isActive(now, nodeID)}
 	}
-	for _, nodeID := range slices.Sorted(maps.Keys(ownDelays)) {
-		if cause := samples[nodeID].FormerSlowCause; cause != "" && !m.slowStores.isActive(now, nodeID) && len(m.slowCauses) < len(ownDelays)/slowStoreDivisor {
-			m.slowCauses[nodeID] = cause
-			m.slowStores.startBackoff(now, nodeID)
+	for _, tracker := range m.trackers {
+		for _, nodeID := range tracker.listOutliers(now, m.stores) {
+			if !m.shareLeaders(tracker, nodeID) {
+				delay := tracker.records[nodeID].delay.Round(time.Millisecond)
+				m.markSlow(nodeID, slowMark{fmt.Sprintf("%s delayed it by %s", tracker.subject, delay), tracker.severity})
+			}
 		}
 	}
-	m.markOutliers(now, samples, &m.linkDelays, computeLinkDelays(samples))
-	m.markOutliers(now, samples, &m.heartbeatDelays, heartbeatDelays)
-	m.markOutliers(now, samples, &m.slowSyncs, syncDurations)
-	m.markOutliers(now, samples, &m.ownDelays, ownDelays)
-	m.markOutliers(now, samples, &m.lastingSyncs, syncDurations)
-	for nodeID, cause := range m.slowCauses {
-		statuses[nodeID] = StoreStatus{SlowCause: cause, IsBalancingSuspended: true}
+	for nodeID, mark := range m.marks {
+		statuses[nodeID] = StoreStatus{SlowCause: mark.cause, IsBalancingSuspended: true}
 	}
 	return statuses
 }
@@ -127,63 +104,72 @@ func (m *ClusterMonitor) RecordTransfer(now time.Time, nodeID uint64, duration t
 	}
 }
 
-func (m *ClusterMonitor) markOutliers(now time.Time, samples map[uint64]StoreSample, tracker *outlierTracker, delays map[uint64]time.Duration) {
-	for _, nodeID := range tracker.listOutliers(now, delays, m.slowCauses) {
-		if m.shareOverload(now, samples, tracker, nodeID) {
-			continue
+func (m *ClusterMonitor) isSlow(nodeID uint64) bool { return m.marks[nodeID].cause != "" }
+
+// markSlow starts or extends the slow status of a store, unless too many others have it.
+func (m *ClusterMonitor) markSlow(nodeID uint64, mark slowMark) {
+	if m.isSlow(nodeID) {
+		mark = slowMark{m.marks[nodeID].cause, max(m.marks[nodeID].severity, mark.severity)}
+	} else if m.isAtLimit(nodeID) {
+		// A displaced store displaces none during its backoff, so that a delay which follows the
+		// leaders does not keep them moving.
+		if m.slowStores.isActive(m.passTime, nodeID) || !m.unmarkRecoveredStore() {
+			return
 		}
-		if m.slowCauses[nodeID] == "" {
-			// A displaced store displaces none during its backoff, so that a delay which follows the
-			// leaders does not keep them moving.
-			if len(m.slowCauses) >= len(delays)/slowStoreDivisor && (m.slowStores.isActive(now, nodeID) || !m.unmarkRecoveredStore()) {
-				continue
-			}
-			m.slowCauses[nodeID] = fmt.Sprintf("%s delayed it by %s", tracker.subject, delays[nodeID].Round(time.Millisecond))
-		}
-		m.slowStores.startBackoff(now, nodeID)
 	}
+	m.marks[nodeID] = mark
+	m.slowStores.startBackoff(m.passTime, nodeID)
+}
+
+// isAtLimit reports whether too many stores are slow for delayedNodeID to be so too. Another store
+// with an overdue heartbeat does not count: it may be down, and then cannot lead for a slow one.
+func (m *ClusterMonitor) isAtLimit(delayedNodeID uint64) bool {
+	storeCount := 0
+	for nodeID, store := range m.stores {
+		if !store.IsOverdue || nodeID == delayedNodeID {
+			storeCount++
+		}
+	}
+	return len(m.marks) >= storeCount/slowStoreDivisor
 }
 
 // unmarkRecoveredStore ends the slow status of one store that is no longer an outlier, if there is one.
 func (m *ClusterMonitor) unmarkRecoveredStore() bool {
-	for _, nodeID := range slices.Sorted(maps.Keys(m.slowCauses)) {
-		if !m.ownDelays.records[nodeID].isOutlier && !m.linkDelays.records[nodeID].isOutlier && !m.lastingSyncs.records[nodeID].isOutlier {
-			delete(m.slowCauses, nodeID)
+	for _, nodeID := range slices.Sorted(maps.Keys(m.marks)) {
+		isOutlier := func(tracker *outlierTracker) bool { return tracker.records[nodeID].isOutlier }
+		if store, exists := m.stores[nodeID]; !exists || (store.isSlow && !slices.ContainsFunc(m.trackers, isOutlier)) {
+			delete(m.marks, nodeID)
 			return true
 		}
 	}
 	return false
 }
 
-// computeLinkDelays attributes the delays of appends, each of which has two ends, to stores.
-// That of a store is what over a third of its peers, and at least two, have in either
-// direction. So the peers of a slow store are not slow, and neither are the ends of a single
-// slow link, which no quorum needs. A store that is catching up fills its links on purpose.
-func computeLinkDelays(samples map[uint64]StoreSample) map[uint64]time.Duration {
-	peerDelays := map[uint64]map[uint64]int64{}
-	for nodeID, sample := range samples {
-		if !sample.IsCatchingUp {
-			peerDelays[nodeID] = map[uint64]int64{}
+// shareLeaders reports whether the store nodeID keeps its leaders despite the symptom of tracker.
+//
+// If two stores of a copyset were slow, the third would lead all its shards, and never catch up. So only
+// a severe symptom makes a store slow beside a slow follower. Otherwise that follower takes leaders
+// again, unless its own symptom was severe, and both are exempt for a backoff.
+func (m *ClusterMonitor) shareLeaders(tracker *outlierTracker, nodeID uint64) (isShared bool) {
+	if tracker.severity == severitySevere || m.marks[nodeID].severity == severitySevere {
+		return false
+	}
+	isShared = m.sharingStores.isActive(m.passTime, nodeID)
+	// A fault that no peer shares does not extend the exemption, so the store is slow again once that ends.
+	extendsExemption := tracker.severity == severityLoadDependent
+	for peerID := range m.stores[nodeID].AppendDelaysMicroseconds {
+		extendsExemption = extendsExemption || tracker.records[peerID].isOutlier || m.isSlow(peerID)
+		isShared = isShared || m.isSlow(peerID)
+		if m.isSlow(peerID) && m.marks[peerID].severity != severitySevere {
+			delete(m.marks, peerID)
+			m.sharingStores.startBackoff(m.passTime, peerID)
 		}
 	}
-	for senderID, sample := range samples {
-		for receiverID, delay := range sample.AppendDelaysMicroseconds {
-			if !sample.IsOverdue && peerDelays[senderID] != nil && peerDelays[receiverID] != nil {
-				delay = max(delay, peerDelays[senderID][receiverID])
-				peerDelays[senderID][receiverID], peerDelays[receiverID][senderID] = delay, delay
-			}
-		}
+	if isShared {
+		delete(m.marks, nodeID)
 	}
-	delays := map[uint64]time.Duration{}
-	for nodeID, sample := range samples {
-		delays[nodeID] = 0
-		if sorted := slices.Sorted(maps.Values(peerDelays[nodeID])); len(sorted) >= 2 {
-			delays[nodeID] = time.Duration(sorted[len(sorted)-1-max(1, len(sorted)/3)]) * time.Microsecond
-		}
-		if sample.IsOverdue && delays[nodeID] <= minSlowDelay {
-			// The store may be down, and then cannot lead for a slow one.
-			delete(delays, nodeID)
-		}
+	if isShared && extendsExemption {
+		m.sharingStores.startBackoff(m.passTime, nodeID)
 	}
-	return delays
+	return isShared
 }

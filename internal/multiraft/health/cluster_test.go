@@ -24,7 +24,7 @@ func TestStoreIsSlowOnlyWhileItAloneIsDelayed(t *testing.T) {
 	listSlowAfter := func(duration time.Duration, milliseconds ...time.Duration) (nodeIDs []uint64) {
 		samples := map[uint64]StoreSample{}
 		for index, delay := range milliseconds {
-			samples[uint64(index+1)] = StoreSample{Delay: delay * time.Millisecond}
+			samples[uint64(index+1)] = StoreSample{PeakDiskDelay: delay * time.Millisecond}
 		}
 		for end := now.Add(duration); now.Before(end); now = now.Add(timing.PlacementInterval) {
 			nodeIDs = listSlowStores(monitor, now, samples)
@@ -34,25 +34,26 @@ func TestStoreIsSlowOnlyWhileItAloneIsDelayed(t *testing.T) {
 	require.Empty(t, listSlowAfter(time.Minute, 1, 1, 90), "below the least delay")
 	require.Empty(t, listSlowAfter(time.Minute, 200, 300, 900), "all stores are busy")
 	for range 3 {
-		require.Empty(t, listSlowAfter(slowDuration, 1, 1, 900), "one stall")
+		require.Empty(t, listSlowAfter(lastingDelayDuration, 1, 1, 900), "one stall")
 		require.Empty(t, listSlowAfter(9*time.Second, 1, 1, 1))
 	}
-	require.Equal(t, []uint64{3}, listSlowAfter(slowDuration+time.Second, 1, 1, 900))
+	require.Equal(t, []uint64{3}, listSlowAfter(lastingDelayDuration+time.Second, 1, 1, 900))
 	require.Equal(t, []uint64{3}, listSlowAfter(minSlowBackoff-time.Second, 1, 1, 1))
 	require.Empty(t, listSlowAfter(2*time.Second, 1, 1, 1))
 
-	require.Equal(t, []uint64{3}, listSlowAfter(slowDuration+time.Second, 1, 1, 900))
+	require.Equal(t, []uint64{3}, listSlowAfter(lastingDelayDuration+time.Second, 1, 1, 900))
 	require.Equal(t, []uint64{3}, listSlowAfter(2*minSlowBackoff-time.Second, 1, 1, 1), "a recurrence doubles the backoff")
 	require.Empty(t, listSlowAfter(2*time.Second, 1, 1, 1))
 
-	require.Equal(t, []uint64{3}, listSlowAfter(slowDuration+time.Second, 1, 1, 900, 1, 1))
+	require.Equal(t, []uint64{3}, listSlowAfter(lastingDelayDuration+time.Second, 1, 1, 900, 1, 1))
 	require.Equal(t, []uint64{3}, listSlowAfter(time.Minute, 1, 900, 900, 1, 1), "two of five stores cannot both be slow")
-	require.Equal(t, []uint64{2}, listSlowAfter(slowDuration+time.Second, 1, 900, 1), "a delayed store displaces one that has recovered")
+	require.Equal(t, []uint64{2}, listSlowAfter(lastingDelayDuration+time.Second, 1, 900, 1),
+		"a delayed store displaces one that has recovered")
 	require.Equal(t, []uint64{2}, listSlowAfter(minSlowBackoff-time.Second, 1, 1, 900), "a displaced store displaces none")
 
 	monitor = NewClusterMonitor()
 	for range 4 {
-		listSlowAfter(slowDuration/2, 1, 1, 300)
+		listSlowAfter(lastingDelayDuration/2, 1, 1, 300)
 		listSlowAfter(time.Second, 1, 1, 1)
 	}
 	require.Equal(t, []uint64{3}, listSlowAfter(time.Second, 1, 1, 1), "frequent stalls")
@@ -95,7 +96,7 @@ func TestSlowLinksAreAttributedToTheirCommonStore(t *testing.T) {
 			}
 			monitor := NewClusterMonitor()
 			require.Empty(t, listSlowStores(monitor, time.Unix(1, 0), samples))
-			nodeIDs := listSlowStores(monitor, time.Unix(1, 0).Add(slowMeanDuration), samples)
+			nodeIDs := listSlowStores(monitor, time.Unix(1, 0).Add(meanDelayDuration), samples)
 			require.Equal(t, test.expectedNodeIDs, nodeIDs, "%s, %d stores", name, storeCount)
 		}
 	}
@@ -109,11 +110,12 @@ func TestPeersShowSlowLinkOfStoreWithOverdueHeartbeat(t *testing.T) {
 		expectedNodeIDs []uint64
 	}{
 		"delayed": {map[uint64]StoreSample{1: delayed, 2: delayed, 3: {IsOverdue: true}}, []uint64{3}},
-		"down":    {map[uint64]StoreSample{1: {Delay: time.Second}, 2: {}, 3: {IsOverdue: true}}, nil},
+		"down":    {map[uint64]StoreSample{1: {PeakDiskDelay: time.Second}, 2: {}, 3: {IsOverdue: true}}, nil},
 	} {
 		monitor := NewClusterMonitor()
 		require.Empty(t, listSlowStores(monitor, time.Unix(1, 0), test.samples))
-		require.Equal(t, test.expectedNodeIDs, listSlowStores(monitor, time.Unix(1, 0).Add(slowDuration), test.samples), name)
+		nodeIDs := listSlowStores(monitor, time.Unix(1, 0).Add(lastingDelayDuration), test.samples)
+		require.Equal(t, test.expectedNodeIDs, nodeIDs, name)
 	}
 }
 
@@ -148,8 +150,8 @@ func TestMeanSyncDurationMakesStoreSlow(t *testing.T) {
 		milliseconds  []time.Duration
 		expectedDelay time.Duration
 	}{
-		"far above the others":      {[]time.Duration{5, 5, 500}, slowMeanDuration},
-		"six times the others":      {[]time.Duration{5, 5, 30}, slowDuration},
+		"far above the others":      {[]time.Duration{5, 5, 500}, meanDelayDuration},
+		"six times the others":      {[]time.Duration{5, 5, 30}, lastingDelayDuration},
 		"too short to matter":       {[]time.Duration{1, 1, 20}, time.Minute},
 		"all disks are slow":        {[]time.Duration{200, 300, 900}, time.Minute},
 		"most stores write nothing": {[]time.Duration{0, 0, 0, 0, 0, 0, 40, 40, 40}, time.Minute},
@@ -179,4 +181,23 @@ func TestLateHeartbeatMakesStoreSlowOnlyIfNextIsLateToo(t *testing.T) {
 	require.Empty(t, listSlowAfterPasses(2, time.Second))
 	require.Empty(t, listSlowAfterPasses(4, 0))
 	require.Equal(t, []uint64{3}, listSlowAfterPasses(3, 300*time.Millisecond))
+}
+
+func TestFrequentPausesMakeStoreSlow(t *testing.T) {
+	t.Parallel()
+	for pause, expectedNodeIDs := range map[time.Duration][]uint64{500 * time.Millisecond: nil, time.Second: {3}} {
+		monitor, samples := NewClusterMonitor(), map[uint64]StoreSample{1: {}, 2: {}, 3: {PeakLoopDelay: pause}}
+		require.Empty(t, listSlowStores(monitor, time.Unix(1, 0), samples))
+		require.Equal(t, expectedNodeIDs, listSlowStores(monitor, time.Unix(1, 0).Add(lastingDelayDuration), samples))
+	}
+}
+
+func TestHungDiskMakesSaturatedStoreSlow(t *testing.T) {
+	t.Parallel()
+	saturated := StoreSample{PeakLoopDelay: 550 * time.Millisecond, MeanSyncDuration: timing.StallTimeout}
+	monitor, samples := NewClusterMonitor(), map[uint64]StoreSample{
+		1: {MeanSyncDuration: time.Millisecond}, 2: {MeanSyncDuration: time.Millisecond}, 3: saturated,
+	}
+	require.Empty(t, listSlowStores(monitor, time.Unix(1, 0), samples))
+	require.Equal(t, []uint64{3}, listSlowStores(monitor, time.Unix(1, 0).Add(meanDelayDuration), samples))
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/protocol/timing"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // Stores 1 to 3 have the same shards, whose load delays the first of them that may lead.
@@ -19,10 +18,11 @@ func TestDelayThatFollowsLeadersEndsWithNoSlowStore(t *testing.T) {
 		for end := now.Add(duration); now.Before(end); now = now.Add(timing.PlacementInterval) {
 			samples := map[uint64]StoreSample{}
 			for nodeID := range uint64(12) {
-				samples[nodeID+1] = StoreSample{Delay: 10 * time.Millisecond}
+				samples[nodeID+1] = StoreSample{PeakDiskDelay: 10 * time.Millisecond}
 			}
 			leaderID := uint64(len(slowNodeIDs) + 1)
-			samples[leaderID] = StoreSample{Delay: delay, AppendDelaysMicroseconds: map[uint64]int64{leaderID%3 + 1: 0, (leaderID+1)%3 + 1: 0}}
+			appendDelays := map[uint64]int64{leaderID%3 + 1: 0, (leaderID+1)%3 + 1: 0}
+			samples[leaderID] = StoreSample{PeakDiskDelay: delay, AppendDelaysMicroseconds: appendDelays}
 			slowNodeIDs = listSlowStores(monitor, now, samples)
 			maxSlowCount = max(maxSlowCount, len(slowNodeIDs))
 		}
@@ -30,7 +30,7 @@ func TestDelayThatFollowsLeadersEndsWithNoSlowStore(t *testing.T) {
 	}
 	require.Equal(t, 1, runFor(10*time.Second, 200*time.Millisecond))
 	require.Zero(t, runFor(time.Hour, 200*time.Millisecond))
-	runFor(time.Second, minSevereDelay)
+	runFor(lastingDelayDuration+time.Second, 2*time.Second+time.Millisecond)
 	require.Equal(t, []uint64{1}, slowNodeIDs, "a severe delay makes an overloaded store slow")
 }
 
@@ -63,7 +63,8 @@ func (s *syncScenario) observeSyncs(duration time.Duration, syncDurations ...tim
 
 func TestSlowStoreSharesLeadersUnlessItsDelayWasSevere(t *testing.T) {
 	t.Parallel()
-	for firstDuration, expectedNodeIDs := range map[time.Duration][]uint64{moderateSyncDuration: nil, 2 * minSlowDelay: {1}} {
+	expectations := map[time.Duration][]uint64{moderateSyncDuration: nil, 200 * time.Millisecond: {1}}
+	for firstDuration, expectedNodeIDs := range expectations {
 		s := newSyncScenario()
 		require.Equal(t, []uint64{1}, s.observeSyncs(10*time.Second, firstDuration))
 		require.Equal(t, expectedNodeIDs, s.observeSyncs(10*time.Second, moderateSyncDuration, moderateSyncDuration), "first fsyncs of %s", firstDuration)
@@ -74,15 +75,15 @@ func TestStoreWithSlowSyncsIsSlowAgainAfterItsPeerRecovers(t *testing.T) {
 	t.Parallel()
 	s := newSyncScenario()
 	require.Empty(t, s.observeSyncs(time.Hour, moderateSyncDuration, moderateSyncDuration))
-	require.Equal(t, []uint64{1}, s.observeSyncs(minOverloadBackoff+time.Second, moderateSyncDuration))
+	require.Equal(t, []uint64{1}, s.observeSyncs(minSharingBackoff+time.Second, moderateSyncDuration))
 }
 
 // Failure: the median omits idle stores, so the delay of the other two is no longer severe.
 func TestSeverelyDelayedStoresStaySlowWhileOthersAreIdle(t *testing.T) {
 	t.Parallel()
-	const severeDuration = 3 * minSlowDelay
+	const severeDuration = 300 * time.Millisecond
 	s := newSyncScenario()
 	require.Equal(t, []uint64{1, 2}, s.observeSyncs(10*time.Second, severeDuration, severeDuration))
 	slowNodeIDs := s.observeSyncs(time.Minute, severeDuration, severeDuration, time.Millisecond, 0, 0, 0)
-	knownbug.ExpectFailure(t, "slow-status-of-two-stores-flaps", func(t require.TestingT) { require.Equal(t, []uint64{1, 2}, slowNodeIDs) })
+	require.Equal(t, []uint64{1, 2}, slowNodeIDs)
 }
