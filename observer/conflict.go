@@ -45,13 +45,13 @@ func partitionRows(rows []claimedRow, matches func(row string) bool) (matching, 
 // free, and otherwise in finish.
 func (r *batchRunner) startPart(ctx context.Context, rows []claimedRow) (finish func()) {
 	if len(rows) < minConcurrentRowCount || !r.slots.tryAcquireSlot() {
-		return func() { r.process(ctx, r.client.Begin, rows) }
+		return func() { r.processRows(ctx, rows) }
 	}
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		defer r.slots.releaseSlot()
-		r.process(ctx, r.client.Begin, rows)
+		r.processRows(ctx, rows)
 	}()
 	return func() {
 		// A large part needs a slot again after its wait, which batches that wait for their parts must not hold.

@@ -59,15 +59,20 @@ func (g *gatherer) hasSurge(now time.Time) bool {
 func (g *gatherer) measureDemand(now time.Time) (stores []workerclient.StoreLoad, throughput float64, isBacklogged bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	periodSeconds, slotLimit := g.client.GetSchedule().GetPeriod().Seconds(), g.slots.getLimit()
+	periodSeconds, slotLimit := g.client.GetSchedule().GetPeriod().Seconds(), g.slots.getCapacity()
+	isCongested, isObserverBound := g.getBottleneck()
+	if isObserverBound {
+		slotLimit = min(slotLimit, g.observerBoundWindow)
+	}
 	fullRate := float64(batchesPerWorker*g.getTargetBatchRows()) / periodSeconds
 	maxRate := min(fullRate, float64(slotLimit*g.maxBatchRows)/g.batchDuration.Seconds())
 	totalRate, remainingCount := g.sumSources(now)
 	slotWait := now.Sub(cmp.Or(g.slotWaitStart, now))
-	isStalled := slotWait > stallTimeout && int(g.observingCount.Load()) >= slotLimit
+	isStalled := slotWait > stallTimeout && int(g.observingCount.Load()) >= min(slotLimit, g.observerBoundWindow)
 	// Rows wait for the interval, unless they wait for a slot.
 	isOnSchedule := g.observer.GetRoundInterval != nil && (slotWait == 0 || g.observer.GetRoundInterval() > 0)
-	isSaturated := g.waitingRunCount.Load() > maxWaitingRunCount || isStalled || !isOnSchedule && slotWait > 0 && remainingCount > 0 && g.isObserverBound.Load()
+	isSaturated := g.waitingRunCount.Load() > maxWaitingRunCount || isStalled ||
+		!isOnSchedule && slotWait > 0 && remainingCount > 0 && isObserverBound
 	var totalWaitingCount float64
 	drainSeconds := drainTime.Seconds()
 	if g.hasSurge(now) {
@@ -84,7 +89,8 @@ func (g *gatherer) measureDemand(now time.Time) (stores []workerclient.StoreLoad
 		}
 		// The rows of the next round are no backlog.
 		waitingCount := max(float64(s.remainingCount)-rate*periodSeconds, 0)
-		if isOnSchedule {
+		// A further worker would not drain rows that wait for the stores.
+		if isOnSchedule || isCongested && g.observer.GetRoundInterval == nil {
 			waitingCount = 0
 		}
 		totalWaitingCount += waitingCount
@@ -93,5 +99,6 @@ func (g *gatherer) measureDemand(now time.Time) (stores []workerclient.StoreLoad
 			IsFailing: now.Sub(time.Unix(0, s.failureTime.Load())) < failureMemory,
 		})
 	}
-	return stores, totalRate / fullRate, totalWaitingCount >= float64(g.getTargetBatchRows()) || slotWait > drainTime
+	isBacklogged = totalWaitingCount >= float64(g.getTargetBatchRows()) || slotWait > drainTime && !isCongested
+	return stores, totalRate / fullRate, isBacklogged
 }

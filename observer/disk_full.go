@@ -23,7 +23,7 @@ func (r *batchRunner) processDeletions(ctx context.Context, rows []claimedRow) (
 	if len(deletions) == 0 || len(remaining) == 0 {
 		return rows
 	}
-	r.process(ctx, r.client.Begin, deletions)
+	r.processRows(ctx, deletions)
 	return remaining
 }
 

@@ -13,14 +13,10 @@ import (
 )
 
 const (
-	// gatherTimeout is how long a round waits for a store that had rows in the last
-	// one. Rows that arrive later run with the next round.
+	// gatherTimeout is how long a round waits for half of its claims. Rows that are late run with the next round.
 	gatherTimeout = 500 * time.Millisecond
 	// maxRoundBatchCount bounds the rows and cells that one round claims.
 	maxRoundBatchCount = 6
-	// The cells of a late claim are of its own round's snapshot. With 1/lateClaimDivisor of a batch or more
-	// they get a transaction of their own, since reading them again would slow an overloaded store further.
-	lateClaimDivisor = 8
 	// maxPolledRowCount bounds the rows of an idle store's claim, which come without cells. The round that
 	// follows it immediately claims the others.
 	maxPolledRowCount = 16
@@ -47,7 +43,7 @@ type gatherer struct {
 	lastRoundTime time.Time
 	// unclaimedShare is the share of the notified rows that it has left in the stores.
 	unclaimedShare float64
-	// slotWaitStart is zero unless the gatherer is waiting for a slot.
+	// slotWaitStart is zero unless the gatherer is waiting for a slot or for its window.
 	slotWaitStart time.Time
 	// batchDuration is the moving mean of the time for which a batch holds its slot.
 	batchDuration time.Duration
@@ -61,15 +57,19 @@ type storeClaim struct {
 	source *source
 	// round has the claim's cells, unless it is nil.
 	round *workerclient.Round
+	// reports has the calls of Report that are in progress.
+	reports sync.WaitGroup
 }
 
 func newGatherer(w *worker, observer Observer) *gatherer {
-	return &gatherer{
+	g := &gatherer{
 		batchRunner: batchRunner{worker: w, observer: observer, maxBatchRows: cmp.Or(observer.MaxBatchRows, defaultMaxBatchRows), metrics: newRunMetrics(observer.Name)},
 		signal:      make(chan struct{}, 1),
 		surgeSignal: make(chan struct{}, 1),
 		awaited:     map[*source]struct{}{},
 	}
+	g.flow.signal = make(chan struct{}, 1)
+	return g
 }
 
 // setStores replaces the assignment. A request to a store that is no longer assigned
@@ -93,11 +93,10 @@ func (g *gatherer) gatherBatches(ctx, workContext context.Context) {
 	defer g.tasks.Wait()
 	defer g.finishPolls(workContext)
 	for ctx.Err() == nil {
-		// Rows stay in the stores, where other workers can claim them, until a slot is free.
-		if !g.acquireSlot(ctx) {
+		// Rows stay in the stores, where other workers can claim them, until their batch can start.
+		if !g.awaitFreeBatch(ctx) {
 			return
 		}
-		g.slots.releaseSlot()
 		isPaced := g.awaitRound(ctx, workContext)
 		round := g.beginRound(ctx)
 		if round == nil {
@@ -192,18 +191,11 @@ func (g *gatherer) finishPolls(ctx context.Context) {
 // gatherClaims claims from each store that had rows in the last round, and returns all
 // claims that have arrived.
 func (g *gatherer) gatherClaims(ctx, workContext context.Context, round *workerclient.Round) (claims []*storeClaim) {
-	ctx, cancel := context.WithTimeout(ctx, gatherTimeout)
-	defer cancel()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	for g.startRoundClaims(workContext, round); len(g.awaited) > 0 && ctx.Err() == nil; {
-		g.mutex.Unlock()
-		select {
-		case <-g.signal:
-		case <-ctx.Done():
-		}
-		g.mutex.Lock()
-	}
+	g.startRoundClaims(workContext, round)
+	g.awaitClaims(ctx, len(g.awaited)/2, gatherTimeout)
+	g.awaitClaims(ctx, 0, g.getLateClaimTimeout())
 	// A store that missed this round must not delay the next.
 	clear(g.awaited)
 	if claims, g.claims = g.claims, nil; len(claims) > 0 {
@@ -221,11 +213,31 @@ func (g *gatherer) gatherClaims(ctx, workContext context.Context, round *workerc
 	return claims
 }
 
-// startRoundClaims divides a batch for each free slot among the stores: two thirds by their
+// awaitClaims returns once at most remainingCount stores are awaited, or after timeout. The caller holds the mutex.
+func (g *gatherer) awaitClaims(ctx context.Context, remainingCount int, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for len(g.awaited) > remainingCount && ctx.Err() == nil {
+		g.mutex.Unlock()
+		select {
+		case <-g.signal:
+		case <-ctx.Done():
+		}
+		g.mutex.Lock()
+	}
+}
+
+// startRoundClaims divides the batches that can start among the stores: two thirds by their
 // demand, and one third evenly, since a store's rate varies. The caller holds the mutex.
 func (g *gatherer) startRoundClaims(ctx context.Context, round *workerclient.Round) {
+	batchCount := max(min(g.slots.countFree(), g.countFreeBatches(len(g.sources)), maxRoundBatchCount), 1)
 	// Each store gets one row beyond its share.
-	roundRowCount, totalDemand := max(g.maxBatchRows*min(max(g.slots.countFree(), 1), maxRoundBatchCount)-len(g.sources), 0), 0
+	roundRowCount, totalDemand := max(g.getFullBatchRows()*batchCount-len(g.sources), 0), 0
+	for _, claim := range g.claims {
+		if claim.round == nil && !claim.IsRetry {
+			roundRowCount = max(roundRowCount-len(claim.Rows), 0)
+		}
+	}
 	for _, s := range g.sources {
 		totalDemand += s.claimedCount + s.remainingCount
 	}
@@ -265,7 +277,7 @@ func (g *gatherer) startClaim(ctx context.Context, s *source, round *workerclien
 		if claim != nil {
 			s.recordClaim(claim, time.Now())
 			g.logClaim(ctx, s, startTime)
-			g.claims = append(g.claims, &storeClaim{claim, s, round})
+			g.claims = append(g.claims, &storeClaim{Claim: claim, source: s, round: round})
 		}
 		queue.Signal(g.signal)
 	})
@@ -278,19 +290,23 @@ func (g *gatherer) stopAwaiting(s *source) {
 	queue.Signal(g.signal)
 }
 
-// startRound runs each claim of rows that have failed before, and each large late one, apart from
-// the others. round may be nil.
+// startRound runs each claim of rows that have failed before apart from the others. Late claims run on the
+// snapshot of their own round, since reading their cells again would slow their store further. round may be nil.
 func (g *gatherer) startRound(ctx context.Context, round *workerclient.Round, claims []*storeClaim) {
 	var freshClaims []*storeClaim
+	lateClaims := map[*workerclient.Round][]*storeClaim{}
 	for _, claim := range claims {
 		switch {
 		case claim.IsRetry:
 			g.startBatches(ctx, nil, []*storeClaim{claim})
-		case claim.round != nil && claim.round != round && len(claim.Rows)*lateClaimDivisor >= g.maxBatchRows && g.observer.GetRoundInterval == nil:
-			g.startBatches(ctx, claim.round, []*storeClaim{claim})
+		case claim.round != nil && claim.round != round && g.observer.GetRoundInterval == nil:
+			lateClaims[claim.round] = append(lateClaims[claim.round], claim)
 		default:
 			freshClaims = append(freshClaims, claim)
 		}
+	}
+	for lateRound, claims := range lateClaims {
+		g.startBatches(ctx, lateRound, claims)
 	}
 	g.startBatches(ctx, round, freshClaims)
 }
@@ -307,31 +323,48 @@ func (g *gatherer) startBatches(ctx context.Context, round *workerclient.Round, 
 		}
 	}
 	var batches sync.WaitGroup
-	startEach := func(rows []claimedRow, begin beginFunc) {
-		batchCount := g.countBatches(len(rows))
-		for batch := range slices.Chunk(rows, (len(rows)-1)/batchCount+1) {
-			if !g.acquireSlot(ctx) {
-				return
-			}
-			batches.Go(func() {
-				defer g.slots.releaseSlot()
-				defer g.recordBatch(time.Now())
-				g.process(ctx, begin, batch)
-			})
-		}
-	}
-	if len(roundRows) > 0 {
-		startEach(roundRows, round.Begin)
-	}
-	if len(laterRows) > 0 {
-		startEach(laterRows, g.client.Begin)
-	}
-	g.tasks.Go(func() {
-		batches.Wait()
-		for _, claim := range claims {
+	g.startRuns(ctx, &batches, round, roundRows)
+	g.startRuns(ctx, &batches, nil, laterRows)
+	for _, claim := range claims {
+		// The batches have taken their cells, and a slow report must not retain the others.
+		claim.round = nil
+		g.tasks.Go(func() {
+			batches.Wait()
+			claim.reports.Wait()
 			claim.Finish()
+		})
+	}
+}
+
+// startRuns divides rows into batches, and adds a task to batches for each. round may be nil.
+func (g *gatherer) startRuns(
+	ctx context.Context, batches *sync.WaitGroup, round *workerclient.Round, rows []claimedRow,
+) {
+	if len(rows) == 0 {
+		return
+	}
+	for batch := range slices.Chunk(rows, (len(rows)-1)/g.countBatches(len(rows))+1) {
+		if !g.acquireSlot(ctx) {
+			return
 		}
-	})
+		run := g.newRun(nil, batch)
+		if round != nil {
+			run.round = round.SplitRows(g.observer.Table, listRowNames(batch))
+		}
+		batches.Go(func() {
+			defer g.slots.releaseSlot()
+			defer g.recordBatch(time.Now())
+			g.process(ctx, run)
+		})
+	}
+}
+
+func listRowNames(rows []claimedRow) []string {
+	names := make([]string, len(rows))
+	for index, row := range rows {
+		names[index] = row.Row
+	}
+	return names
 }
 
 // mergeRows returns the rows in ascending order. A row that two leaders of its
@@ -355,4 +388,27 @@ func (g *gatherer) acquireSlot(ctx context.Context) bool {
 	g.setSlotWaitStart(time.Now())
 	defer g.setSlotWaitStart(time.Time{})
 	return g.slots.acquireSlot(ctx)
+}
+
+// awaitFreeBatch returns once the window has room for a batch and a slot is free, or false if ctx ends first.
+func (g *gatherer) awaitFreeBatch(ctx context.Context) bool {
+	g.setSlotWaitStart(time.Now())
+	defer g.setSlotWaitStart(time.Time{})
+	for g.countFreeBatches(g.countStores()) == 0 && ctx.Err() == nil {
+		select {
+		case <-g.flow.signal:
+		case <-ctx.Done():
+		}
+	}
+	if !g.slots.acquireSlot(ctx) {
+		return false
+	}
+	g.slots.releaseSlot()
+	return ctx.Err() == nil
+}
+
+func (g *gatherer) countStores() int {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return len(g.sources)
 }

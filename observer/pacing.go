@@ -21,6 +21,8 @@ const (
 	// Below minStreamRate rows a second, writers may be waiting for each run. A worker then claims
 	// twice a round.
 	minStreamRate = 12
+	// A worker with at most maxUnpacedSlotCount slots cannot afford to have them wait for ticks during a backlog.
+	maxUnpacedSlotCount = 4
 )
 
 // source is an assigned store. The gatherer's mutex guards all fields but failureTime.
@@ -50,7 +52,7 @@ func (s *source) getRate(now time.Time) float64 {
 }
 
 func (g *gatherer) getTargetBatchRows() int {
-	return min(int(g.client.GetSchedule().GetTick()/tickTimePerRow), g.maxBatchRows)
+	return min(int(g.client.GetSchedule().GetTick()/tickTimePerRow), g.getFullBatchRows())
 }
 
 // countBatches returns into how many batches to divide rowCount rows. Batches exceed the target
@@ -58,7 +60,7 @@ func (g *gatherer) getTargetBatchRows() int {
 func (g *gatherer) countBatches(rowCount int) int {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	minCount := (rowCount-1)/g.maxBatchRows + 1
+	minCount := (rowCount-1)/g.getFullBatchRows() + 1
 	if _, remainingCount := g.sumSources(time.Now()); remainingCount >= g.getTargetBatchRows() {
 		return minCount
 	}
@@ -96,7 +98,7 @@ func (g *gatherer) getRoundDelay(now time.Time) (delay time.Duration, isPaced bo
 	}
 	if 2*remainingCount >= g.getTargetBatchRows() {
 		// Ticks would limit the throughput of small batches.
-		return 0, g.maxBatchRows >= defaultMaxBatchRows && g.slots.getCapacity() > minSlotLimit
+		return 0, g.maxBatchRows >= defaultMaxBatchRows && g.slots.getCapacity() > maxUnpacedSlotCount
 	}
 	delay = schedule.GetPhaseDelay(now, pacing.PhaseClaim)
 	if (rowsPerSecond < minStreamRate || g.hasClaimedRetries()) && delay > schedule.GetPeriod()/2 {

@@ -16,7 +16,8 @@ func newTestGatherer(t *testing.T, concurrency int) *gatherer {
 	c, err := client.Open(client.Config{Coordinators: []string{"127.0.0.1:0"}})
 	require.NoError(t, err)
 	t.Cleanup(func() { c.Close() })
-	g := newGatherer(&worker{client: workerclient.New(c), slots: newSlotPool(Options{Concurrency: concurrency})}, Observer{MaxBatchRows: 3000})
+	w := &worker{client: workerclient.New(c), slots: make(slotPool, concurrency), observerBoundWindow: concurrency}
+	g := newGatherer(w, Observer{MaxBatchRows: 3000})
 	g.setStores([]workerclient.StoreID{1})
 	return g
 }
@@ -29,7 +30,7 @@ func TestWorkerIsSaturatedOnlyIfItsObserverIsTheLimit(t *testing.T) {
 	stores, _, _ := g.measureDemand(now)
 	require.Zero(t, stores[0].Load, "the slot is waiting for a commit")
 
-	g.isObserverBound.Store(true)
+	g.flow.isObserverBound = true
 	stores, _, _ = g.measureDemand(now)
 	require.EqualValues(t, saturatedLoad, stores[0].Load)
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/client/admin"
@@ -37,6 +38,8 @@ type scalingFixture struct {
 	cluster *clustertest.Cluster
 	// writtenCount and observedCount count rows.
 	writtenCount, observedCount atomic.Int64
+	// onBatch, unless it is nil, is called for each batch.
+	onBatch func()
 
 	mutex sync.Mutex
 	phase phaseResult
@@ -71,13 +74,16 @@ func (r *serialResource) serveRows(rowCount int) {
 }
 
 // startScalingFixture returns an idle cluster with 16 workers, each of which needs timePerRow in Observe.
-func startScalingFixture(t *testing.T, memoryBytes int64, timePerRow time.Duration) *scalingFixture {
+func startScalingFixture(
+	t *testing.T, memoryBytes int64, timePerRow time.Duration, options ...grpc.DialOption,
+) *scalingFixture {
 	f := &scalingFixture{network: new(memnet.Network)}
 	f.cluster = clustertest.Start(t, clustertest.Options{Network: f.network})
 	f.fixture = &fixture{t, t.Context(), f.cluster.NewClient()}
 	for range 16 {
 		processor := &serialResource{timePerRow: timePerRow}
-		worker := &fixture{t, f.ctx, f.cluster.NewClient(tunnel.WithDialer(f.network.NewHost("worker").Dial))}
+		dialer := tunnel.WithDialer(f.network.NewHost("worker").Dial)
+		worker := &fixture{t, f.ctx, f.cluster.NewClient(append(slices.Clone(options), dialer)...)}
 		worker.startWorkerWithOptions(observer.Options{MemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler)}, observer.Observer{
 			Name: "scaling", Table: "source", Column: "c", MaxBatchRows: scalingBatchRows,
 			Observe: func(_ context.Context, _ client.ReadWriter, rows []string) error {
@@ -100,6 +106,9 @@ func (f *scalingFixture) recordBatch(rows []string) {
 	f.phase.maxLag = max(f.phase.maxLag, time.Since(time.Unix(0, writeTime)))
 	f.phase.rowCount += len(rows)
 	f.phase.batchCount++
+	if f.onBatch != nil {
+		f.onBatch()
+	}
 	f.observedCount.Add(int64(len(rows)))
 }
 

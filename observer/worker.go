@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -29,9 +30,10 @@ const (
 type Options struct {
 	// Name identifies the worker in the cluster's status. The default is random.
 	Name string
-	// Concurrency limits the transactions in progress. By default the limit adapts, so that a
-	// batch takes about 1.5 s at most. It stays between 4 and what MemoryBytes allows, or without
-	// MemoryBytes the greater of 15 and the number of cores.
+	// Concurrency limits the transactions in progress. The default is what MemoryBytes allows, or without
+	// that the greater of 15 and the number of cores. Within the limit, a worker has in progress what the
+	// stores finish in under a second. If Observe itself is the bottleneck, it runs Concurrency
+	// transactions, or by default one for each core and at least 4.
 	Concurrency int
 	// MemoryBytes, if not zero, limits the default Concurrency to one transaction for
 	// each 256 MiB after the first. Of those, one for each GiB may get and write more than
@@ -51,7 +53,9 @@ type worker struct {
 	name   string
 	client *workerclient.Client
 	logger *slog.Logger
-	slots  *slotPool
+	slots  slotPool
+	// observerBoundWindow is the least window of an observer whose own code is the limit.
+	observerBoundWindow int
 	// largeRunSlots, unless nil, has an element for each run above maxSmallRunBytes.
 	largeRunSlots chan struct{}
 	// waitingRunCount counts the runs that wait for largeRunSlots.
@@ -71,6 +75,7 @@ func Run(ctx context.Context, c *client.Client, options Options, observers ...Ob
 		logger: cmp.Or(options.Logger, slog.Default()),
 		slots:  newSlotPool(options),
 	}
+	w.observerBoundWindow = cmp.Or(options.Concurrency, max(runtime.GOMAXPROCS(0), minObserverBoundWindow))
 	w.largeRunSlots = options.newLargeRunSlots(w.slots.getCapacity())
 	w.name = cmp.Or(options.Name, fmt.Sprintf("%016x", w.id))
 	if index := slices.IndexFunc(observers, func(o Observer) bool { return o.Observe == nil }); index >= 0 {

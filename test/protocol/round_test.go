@@ -57,6 +57,7 @@ func TestTransactionsOfRoundShareItsSnapshotAndCells(t *testing.T) {
 		require.Equal(t, []string{"a", "b"}, f.claimInRound(round))
 		require.Equal(t, "old", f.getValueInRound(round, "t:a"))
 		require.Equal(t, "old", f.getValueInRound(round, "t:b"))
+		require.Equal(t, "old", f.getValueInRound(round.SplitRows("t", []string{"b"}), "t:b"))
 		require.Zero(t, readCount.Load())
 		require.Equal(t, "old", f.getValueInRound(round, "t:b"))
 		require.EqualValues(t, 1, readCount.Load())

@@ -37,6 +37,7 @@ func GetFailureCode(err error) (code pb.Failure_Code, isFailure bool) {
 // A refusal is returned as a *pb.Failure. After any other error, the request may
 // or may not have taken effect.
 func (r *Router) Call(ctx context.Context, start []byte, build func(shardEnd []byte) *pb.Request) (*pb.Response, error) {
+	defer beginWait(ctx).endWait()
 	return r.continueCall(ctx, start, build, nil)
 }
 

@@ -76,6 +76,7 @@ func (c *RowsCall) handleResponse(low, high int, response *pb.Response) (int, er
 // even after an error, so that none is still on its way when the caller cleans up.
 // Only a subrange that needs a second request has a goroutine.
 func (r *Router) CallRows(ctx context.Context, call RowsCall) error {
+	defer beginWait(ctx).endWait()
 	subranges, err := r.partitionRows(ctx, &call)
 	if err != nil {
 		return err

@@ -75,7 +75,9 @@ func CountConcurrentRuns(memoryBytes int64) int {
 }
 
 func (v *Views) applyBuckets(ctx context.Context, transaction client.ReadWriter, rows []string) error {
-	for byteLimit := int64(maxRunBytes); byteLimit >= maxRunBuckets*maxUpdateCellBytes; byteLimit /= 4 {
+	const minRunBytes = maxRunBuckets * maxUpdateCellBytes
+	runBytes := max(int64(maxRunBytes*observer.GetRunScale(ctx)), minRunBytes)
+	for byteLimit := runBytes; byteLimit >= minRunBytes; byteLimit /= 4 {
 		if err := v.ApplyUpdates(ctx, transaction, rows, byteLimit); !errors.Is(err, client.ErrTooLarge) {
 			return err
 		}
