@@ -28,6 +28,8 @@ type flowControl struct {
 	mutex  sync.Mutex
 	window congestion.Window
 	sizer  congestion.RunSizer
+	// Until probeEnd, the worker has just been activated and no run has shown whether the stores are congested.
+	probeEnd time.Time
 	// inFlightRowCount counts the rows of the runs in the window.
 	inFlightRowCount int
 	// isObserverBound reports that the last run committed, and spent over two thirds of its time in its own code.
@@ -86,12 +88,21 @@ func (r *batchRunner) countFreeBatches(storeCount int) int {
 	return max(int(math.Round(limit-float64(r.flow.inFlightRowCount)/float64(batchRows))), 0)
 }
 
+// resetWindow discards the samples of a worker that has stood by. Otherwise each worker that is activated
+// under an overload would report its backlog, and so activate the next.
+func (r *batchRunner) resetWindow() {
+	probeEnd := time.Now().Add(2 * r.getTargetLatency())
+	r.flow.mutex.Lock()
+	defer r.flow.mutex.Unlock()
+	r.flow.window, r.flow.probeEnd = congestion.Window{}, probeEnd
+}
+
 // getBottleneck reports whether the stores or the observer's own code limit its throughput. Both may be false.
 func (r *batchRunner) getBottleneck() (isCongested, isObserverBound bool) {
 	targetLatency := r.getTargetLatency()
 	r.flow.mutex.Lock()
 	defer r.flow.mutex.Unlock()
-	isCongested = r.flow.window.IsCongested(targetLatency, r.slots.countFree() == 0)
+	isCongested = r.flow.window.IsCongested(targetLatency, r.slots.countFree() == 0) || time.Now().Before(r.flow.probeEnd)
 	return isCongested && !r.flow.isObserverBound, r.flow.isObserverBound
 }
 
@@ -136,6 +147,7 @@ func (r *batchRunner) recordRun(run *run, err error) {
 	f.isObserverBound = err == nil && 3*sample.StoreTime < sample.End.Sub(sample.Start)
 	if err == nil {
 		f.window.RecordSample(sample)
+		f.probeEnd = time.Time{}
 	}
 	// The timeout of the prewrite is shorter than that of the run, and longer than the wait for an unavailable shard.
 	hasTimedOut := run.hasTimedOut || err != nil && sample.StoreTime >= timing.PrewriteTimeout

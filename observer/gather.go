@@ -84,6 +84,9 @@ func (g *gatherer) setStores(storeIDs []workerclient.StoreID) {
 			queue.Signal(g.signal)
 		}
 	}
+	if len(g.sources) == 0 {
+		g.resetWindow()
+	}
 	g.sources = sources
 }
 

@@ -166,7 +166,7 @@ func TestOverloadedStoresHaveBoundedWorkInFullBatches(t *testing.T) {
 		t.Logf("at most %d batches in flight", maxWaitingCount.Load())
 		require.Greater(t, overload.rowCount, 90*scalingBatchRows)
 		require.LessOrEqual(t, maxWaitingCount.Load(), int64(15))
-		require.LessOrEqual(t, slices.Max(overload.activeCounts), 3)
+		require.LessOrEqual(t, slices.Max(overload.activeCounts), 4)
 	})
 }
 

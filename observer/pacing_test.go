@@ -19,6 +19,7 @@ func newTestGatherer(t *testing.T, concurrency int) *gatherer {
 	w := &worker{client: workerclient.New(c), slots: make(slotPool, concurrency), observerBoundWindow: concurrency}
 	g := newGatherer(w, Observer{MaxBatchRows: 3000})
 	g.setStores([]workerclient.StoreID{1})
+	g.flow.probeEnd = time.Time{}
 	return g
 }
 
