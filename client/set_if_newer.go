@@ -122,6 +122,10 @@ func (c VersionedColumn) validateValue(value RowValue, isRepeated bool) error {
 	}
 }
 
+// minPacedConditionalRequestCount is lower than the limit for transactions. A conditional write waits
+// for only one tick, and the batches of all gateways then share its entries and fsyncs.
+const minPacedConditionalRequestCount = 8
+
 // conditionalSet is one call of SetIfNewer.
 type conditionalSet struct {
 	router  *routing.Router
@@ -159,8 +163,9 @@ func (s *conditionalSet) writeRows(ctx context.Context, rows []conditionalRow) {
 	}
 	rowKeys := make(routing.RowSlice, len(rows))
 	call := routing.RowsCall{
-		Rows:  rowKeys,
-		Build: func(low, high int) *pb.Request { return s.buildRequest(rows[low:high]) },
+		Rows:                 rowKeys,
+		MinPacedRequestCount: minPacedConditionalRequestCount,
+		Build:                func(low, high int) *pb.Request { return s.buildRequest(rows[low:high]) },
 		Handle: func(low, high int, response *pb.Response) (int, error) {
 			s.reportOutcomes(ctx, rows[low:high], response.ConditionalWrite)
 			// The store holds a request of which every row is locked.

@@ -17,7 +17,7 @@ type WriteOptions struct {
 	IsBulk bool
 	// IsPaced lets a store hold the write until its next tick, so that it shares a log entry and
 	// an fsync with others. It trades latency for CPU. On a cluster of more than eight stores, a
-	// write to 64 or more shards is always paced.
+	// transaction on 64 or more shards is always paced, and so is a SetIfNewer on 8 or more.
 	IsPaced bool
 }
 

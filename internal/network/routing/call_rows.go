@@ -46,7 +46,10 @@ type RowsCall struct {
 	// Rows[low:high], while those for other rows go on. It may be called concurrently.
 	HandleError func(low, high int, err error)
 
-	// isWide is set from minPacedRequestCount requests on.
+	// MinPacedRequestCount, unless it is zero, replaces defaultMinPacedRequestCount.
+	MinPacedRequestCount int
+
+	// isWide is set from MinPacedRequestCount requests on.
 	isWide bool
 }
 
@@ -81,7 +84,8 @@ func (r *Router) CallRows(ctx context.Context, call RowsCall) error {
 	if err != nil {
 		return err
 	}
-	call.isWide = len(subranges) >= minPacedRequestCount && len(r.GetDirectory().Stores) >= minHoldingStoreCount
+	call.isWide = len(subranges) >= cmp.Or(call.MinPacedRequestCount, defaultMinPacedRequestCount) &&
+		len(r.GetDirectory().Stores) >= minHoldingStoreCount
 	var retries *retryGroup
 	done := make(chan *exchange, min(len(subranges), maxParallelCalls))
 	for sentCount, doneCount := 0, 0; doneCount < len(subranges); doneCount++ {

@@ -11,9 +11,9 @@ import (
 const (
 	// With fewer than minHoldingStoreCount stores, a transaction has too few messages to be worth holding.
 	minHoldingStoreCount = 9
-	// A write to minPacedRequestCount shards is always paced. It would otherwise cost an entry, three fsyncs and
-	// a registration in each of their stores, and wait for the slowest of them anyway.
-	minPacedRequestCount = 64
+	// A write to defaultMinPacedRequestCount shards is always paced. It would otherwise cost an entry, three fsyncs
+	// and a registration in each of their stores, and wait for the slowest of them anyway.
+	defaultMinPacedRequestCount = 64
 	// A request above maxHeldRequestBytes costs more than its message, and its store needs the time to evaluate it.
 	maxHeldRequestBytes = 32 << 10
 )

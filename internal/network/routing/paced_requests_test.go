@@ -73,12 +73,13 @@ func TestPacedWritesShareMessageBeforeTickAndDelayNoOtherRequest(t *testing.T) {
 func TestWriteToManyShardsIsPacedOnLargeCluster(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
-		storeCount, shardCount int
-		isPaced                bool
+		storeCount, shardCount, minPacedRequestCount int
+		isPaced                                      bool
 	}{
-		{minHoldingStoreCount, minPacedRequestCount, true},
-		{minHoldingStoreCount, minPacedRequestCount - 1, false},
-		{minHoldingStoreCount - 1, minPacedRequestCount, false},
+		{minHoldingStoreCount, defaultMinPacedRequestCount, 0, true},
+		{minHoldingStoreCount, defaultMinPacedRequestCount - 1, 0, false},
+		{minHoldingStoreCount - 1, defaultMinPacedRequestCount, 0, false},
+		{minHoldingStoreCount, 2, 2, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			server := rpc.NewServer(nil)
@@ -95,9 +96,10 @@ func TestWriteToManyShardsIsPacedOnLargeCluster(t *testing.T) {
 				router.learnLocations([]*pb.ShardLocation{{Shard: shard}}, false)
 				rows = append(rows, shard.Start)
 			}
-			require.NoError(t, router.CallRows(t.Context(), RowsCall{Rows: rows, Build: func(int, int) *pb.Request {
+			call := RowsCall{Rows: rows, MinPacedRequestCount: test.minPacedRequestCount, Build: func(int, int) *pb.Request {
 				return &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{}}}
-			}}))
+			}}
+			require.NoError(t, router.CallRows(t.Context(), call))
 			// The sender's pause ends.
 			time.Sleep(time.Second)
 		})
