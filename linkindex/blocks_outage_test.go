@@ -3,6 +3,7 @@ package linkindex
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -55,6 +56,32 @@ func TestIndexWithoutBlocksDoesNotNeedTheirShard(t *testing.T) {
 		require.NoError(t, f.index.blocks.RefreshBlockList(t.Context()))
 		f.writeChanges(parseChange(t, referrerURL, 1, linksToSpam))
 		f.commitRunDuringOutage(f.index, "com.m")
+		require.Len(t, f.listVerifiedLinks(), 3)
+	})
+}
+
+// pausedBlockTable is a transaction whose reads of the block list get no response.
+type pausedBlockTable struct{ blockTableOutage }
+
+func (p pausedBlockTable) Get(ctx context.Context, key client.Key) (client.Cell, error) {
+	if key.Table == schema.BlockTable {
+		<-ctx.Done()
+		return client.Cell{}, ctx.Err()
+	}
+	return p.ReadWriter.Get(ctx, key)
+}
+
+func TestRunDoesNotWaitForPausedStoreOfBlockList(t *testing.T) {
+	runBlockTest(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.index.blocks.RefreshBlockList(t.Context()))
+		f.writeChanges(parseChange(t, referrerURL, 1, linksToSpam))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := f.cluster.Update(ctx, func(transaction client.ReadWriter) error {
+			paused := pausedBlockTable{blockTableOutage{transaction, t, "none"}}
+			return f.index.indexer.IndexPages(ctx, paused, []string{schema.EncodeURLKey(referrerURL)})
+		})
+		require.NoError(t, err)
 		require.Len(t, f.listVerifiedLinks(), 3)
 	})
 }

@@ -20,7 +20,7 @@ type Cache struct {
 	cluster  *client.Client
 	metadata *metadata.Cache
 	list     atomic.Pointer[blockList]
-	// isUnavailable reports that the last read of the list found its shard unavailable.
+	// isUnavailable reports that the last read of the list found its shard unavailable, or timed out.
 	isUnavailable atomic.Bool
 }
 
@@ -50,7 +50,7 @@ func (c *Cache) isInCurrentTimeline(list *blockList) bool {
 func (c *Cache) getBlockList(ctx context.Context, reader client.Reader, snapshot client.Timestamp) (*blockList, error) {
 	historyStart, timeline := c.cluster.GetHistoryStart(), c.cluster.GetTimeline()
 	version, err := reader.Get(ctx, BlockListVersionKey)
-	c.isUnavailable.Store(errors.Is(err, client.ErrUnavailable))
+	c.isUnavailable.Store(errors.Is(err, client.ErrUnavailable) || errors.Is(err, context.DeadlineExceeded))
 	if err != nil {
 		return nil, err
 	}

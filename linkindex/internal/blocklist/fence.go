@@ -2,7 +2,7 @@ package blocklist
 
 import (
 	"context"
-	"errors"
+	"time"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
@@ -12,10 +12,13 @@ import (
 // lock of a cell that belongs to that version of the list. A sweep begins by deleting the cells
 // of all superseded versions, so a transaction with an outdated list has then committed or
 // never will. Each version has its own cell because the writer of a single one would conflict
-// with an endless series of readers. While the shard of the list is unavailable, a transaction
+// with an endless series of readers. While the shard of the list is late or unavailable, a transaction
 // uses a cached list and a replica of its cell (fence_replica.go).
 
 const (
+	// listReadTimeout is how long a transaction waits for the shard of the list before it uses a replica.
+	// Every batch of every worker reads the list, so a pause of that store would stop them all.
+	listReadTimeout = 100 * time.Millisecond
 	// listVersionRowPrefix and a timestamp of BlockListVersionKey form a row of schema.BlockTable.
 	listVersionRowPrefix = "version "
 	// FenceColumn is only locked and deleted.
@@ -42,18 +45,24 @@ func ListFenceRows() []client.Range {
 // lockBlockList returns a list with which transaction cannot commit after FenceSupersededLists
 // has run for a later version. pageRow is one of the rows that transaction indexes.
 func (c *Cache) lockBlockList(ctx context.Context, transaction client.ReadWriter, pageRow string) (*blockList, error) {
-	if c.isUnavailable.Load() {
-		if list := c.lockCachedBlockList(ctx, transaction, pageRow); list != nil {
+	if !c.isUnavailable.Load() {
+		readContext, cancel := context.WithTimeout(ctx, listReadTimeout)
+		defer cancel()
+		if list, err := c.lockCurrentBlockList(readContext, transaction); err == nil {
 			return list, nil
 		}
 	}
+	if list := c.lockCachedBlockList(ctx, transaction, pageRow); list != nil {
+		return list, nil
+	}
+	return c.lockCurrentBlockList(ctx, transaction)
+}
+
+// lockCurrentBlockList is lockBlockList with the list of the snapshot of transaction.
+func (c *Cache) lockCurrentBlockList(ctx context.Context, transaction client.ReadWriter) (*blockList, error) {
 	list, err := c.getBlockList(ctx, transaction, transaction.StartTimestamp())
 	if err == nil {
 		transaction.LockForRead(BuildListVersionKey(list.version, FenceColumn))
-	} else if errors.Is(err, client.ErrUnavailable) {
-		if list := c.lockCachedBlockList(ctx, transaction, pageRow); list != nil {
-			return list, nil
-		}
 	}
 	return list, err
 }
