@@ -1,0 +1,49 @@
+# Bounding the work in flight
+
+## The problem
+
+On 12 stores of unequal speed that were offered 16,000 changes a second, 24 workers indexed 7,673 and 3 workers 13,365. A worker's window never fell below four batches, and any backlog activated more workers. Runs took 3.3 s and held 1.7 million locks, so busy stores looked slow, lost their leaders and their claims, and the work was repeated.
+
+With cold data, the ranking stage stopped altogether. Its 16 runs of 4 MiB timed out after 60 s, and were repeated at the same size, without a line in the log.
+
+## Who sets the bound
+
+| Option | Verdict |
+|---|---|
+| Stores grant credits, and the coordinator divides the smallest grant | Not built. A store knows its rate only while it is saturated, and does not know its share of a batch. The grant would be 250 to 850 ms old, and absent during a failover. |
+| One window for each observer, in the coordinator | Not built. It has the same delay. Observers would still compete, so it needs the rule below anyway. |
+| A target above a measured base latency, as in TCP Vegas | Not built. Under a lasting overload, the base is either stale or rises with the queue, and two observers then raise each other's. |
+| **Each worker keeps in flight what the stores finish for it within a target, plus a fixed share** | Kept. The windows add up to the cluster's rate times the target, with no message. Competing workers and observers converge to the ratio of their shares. |
+
+The target is one round plus 0.4 s, so 0.64 to 0.85 s. A flat 0.5 s would be below the latency of a healthy cluster of 400 stores. The share is one batch for six assigned stores, so it belongs to the cluster and not to the number of workers.
+
+The rate is the highest of the last 2 s. A queue delays every batch, and a paused store only some. The age of a sample counts from the start of the newest, so the batches that waited through an outage do not shrink the window.
+
+`observer/internal/congestion` simulates 400 stores with FIFO queues, whose speeds differ twofold. The slowest can serve 250 batches a second.
+
+| Case | Result |
+|---|---|
+| 195 batches a second, which is 300,000 changes | No backlog after 3 s |
+| 500 a second, 4 workers | 238 to 258 in each second; the slowest batch takes 1.24 to 1.30 s |
+| The same, 100 workers | 240 to 260; 1.41 to 1.62 s |
+| 150 a second, one store always paused for 300 to 800 ms | Over 95% of the offered rate |
+| A latency of 1.5 s without a queue | Over half of 195 |
+| A second observer with a tenth of the workers | 30 to 70% of the throughput |
+
+## What failed
+
+- **The batches in flight divided by the latency** overestimated the rate twofold when the earlier batches were about to end. The rate now counts the batches that did end.
+- **A least window of two batches** left six workers with 12, on stores that finish 10 a second.
+- **Congestion by the fastest batch.** One fast batch near the end of a drain activated a dozen workers. The mean now decides, unless memory limits the worker.
+- **Counting all time in reads as the stores'** would have limited an observer with one read for each row to one worker. The first 25 ms of a read are now its own time.
+- **Ending a claim round one tick after twice the median** cut the mean batch to 736 of 1,536 rows under overload, and the slowest store got the fewest claims. A round now waits after the median for as long as the fastest recent commit took.
+
+## The size of a run
+
+A run that waits for the stores for over 4 s scales the next ones down in proportion, and a full run that is faster doubles them. The scale applies to the rows of a batch, or through `GetRunScale` to the bytes of a ranking run. A timeout is logged. It does not count toward quarantine if over half of the run was spent in queued reads. An endless loop of fast reads still does.
+
+The ranking stage has no window, since its 64 buckets bound it to 16 runs in the whole cluster.
+
+## Reads of a retry
+
+A round reserves 32 start timestamps on one snapshot. The rows beside a conflict run again on that snapshot, with the cells of their claim. `Observe` owns the bytes that it gets, so a hash shows whether they are still intact; a copy of every value would cost each run an allocation of 7 KB a page. Late claims always run on the snapshot of their own round.
