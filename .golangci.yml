@@ -75,6 +75,7 @@ linters:
             - github.com/cutwater/cutwater/linkindex
             - github.com/cutwater/cutwater/crawl
             - github.com/cutwater/cutwater/observer
+            - github.com/cutwater/cutwater/scheduler
             - github.com/cutwater/cutwater/client
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: linkindex uses only crawl and the public API}

@@ -43,7 +43,7 @@ LINT_VENV := bin/tools/lint-venv
 # The commit of v0.5.0. Lines that are unchanged since then may have any length.
 LINE_LENGTH_BASE := 4b84d383
 # The packages whose goroutines share the most state.
-RACE_PACKAGES := ./test/replication/... ./test/protocol ./observer ./combine ./internal/store/admission ./internal/coordinator ./internal/multiraft/... ./internal/network/routing ./internal/store/...
+RACE_PACKAGES := ./test/replication/... ./test/protocol ./observer ./combine ./scheduler ./internal/store/admission ./internal/coordinator ./internal/multiraft/... ./internal/network/routing ./internal/store/...
 # The packages whose tests start processes, or run long workloads.
 SLOW_PACKAGE_PATTERN := /(test/(endtoend|faults|simulation)|internal/(bench|cli|launcher)|crawl/synthetic)$$
 # The packages whose tests exceed their real-time limits if other tests saturate the machine.

@@ -110,6 +110,7 @@ Entries name builds by commit. v0.1.0 is 5ddd1e8, v0.2.0 is 997f42e, v0.3.0 is e
 - [preferred-url](decisions/preferred-url.md): The preferred URL of a duplicate cluster
 - [ranking-views](decisions/ranking-views.md): Distinct counts and ranked lists as a second stage
 - [blocks](decisions/blocks.md): Taking down URLs and domains
+- [scheduler](decisions/scheduler.md): One scheduler for sweeps, fills and exports
 - [expiry](decisions/expiry.md): Deleting pages that the crawler no longer sees
 - [revert](decisions/revert.md): Undoing a bad crawl
 

@@ -12,9 +12,9 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/crawl"
-	"github.com/cutwater/cutwater/linkindex/internal/blocklist"
 	"github.com/cutwater/cutwater/linkindex/internal/indexwait"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
+	"github.com/cutwater/cutwater/linkindex/internal/sweep"
 	"github.com/cutwater/cutwater/observer"
 )
 
@@ -72,7 +72,7 @@ func TestFullBacklogAdmitsTheSweepOfABlock(t *testing.T) {
 	runSmallBacklogTest(t, func(t *testing.T, f *fixture) {
 		f.startWorker()
 		var changes []*crawl.Change
-		for index := range 2*blocklist.SweepBatchRows + 1 {
+		for index := range 2*sweep.MaxBatchRows + 1 {
 			changes = append(changes, parseChange(t, fmt.Sprint(spamURL, index), 1, `"links":["https://ok.com/"]`))
 		}
 		f.indexChanges(changes...)

@@ -1,7 +1,10 @@
 package linkindex
 
 import (
+	"context"
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -9,12 +12,57 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/linkindex/internal/blocklist"
+	"github.com/cutwater/cutwater/linkindex/internal/indexwait"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
+	"github.com/cutwater/cutwater/scheduler"
 )
 
-// endCursor stores the cursor of a sweep that has notified all pages, and notifies none.
-func (f *fixture) endCursor(state BlockState) {
-	f.writeCells((&blocklist.StoredBlock{BlockStatus: BlockStatus{Block: spamBlock, State: state}}).WriteCell)
+// runSweepWithoutEffect stores that the sweep of spamBlock has notified all pages, and notifies none.
+func (f *fixture) runSweepWithoutEffect() {
+	errInterrupted := errors.New("interrupted")
+	require.ErrorIs(f.t, NewScheduler(f.cluster).Execute(f.t.Context(), scheduler.Job{
+		ID: "block domain " + spamBlock.Pattern,
+		ReadVersion: func(ctx context.Context, reader client.Reader) (string, error) {
+			stored, err := blocklist.ReadBlock(ctx, reader, spamBlock)
+			return stored.Timestamp.String(), err
+		},
+		NewPhases:    func() []scheduler.Phase { return nil },
+		AwaitEffects: func(context.Context) error { return errInterrupted },
+	}), errInterrupted)
+}
+
+// This shows that the other tests would fail without a restart.
+func TestSweepDoesNotRepeatItsCompletePhases(t *testing.T) {
+	runBlockTest(t, func(t *testing.T, f *fixture) {
+		f.startWorker()
+		f.indexChanges(parseChange(t, referrerURL, 1, linksToSpam))
+		require.NoError(t, f.index.sweeper.BeginBlockChange(t.Context(), spamBlock, BlockApplying))
+		f.runSweepWithoutEffect()
+		require.NoError(t, f.index.AddBlock(t.Context(), spamBlock))
+		require.Len(t, f.readViews(f.takeSnapshot()).inlinks, 3)
+	})
+}
+
+func TestSweepOfEarlierReleaseCompletes(t *testing.T) {
+	runBlockTest(t, func(t *testing.T, f *fixture) {
+		f.startWorker()
+		f.indexChanges(parseChange(t, referrerURL, 1, linksToSpam), parseChange(t, spamURL, 1, `"links":[]`))
+		f.startMaintenance()
+		key := client.Key{Table: schema.BlockTable, Row: "domain spam.com", Column: schema.ValueColumn}
+		for _, test := range []struct {
+			value             string
+			state             BlockState
+			expectedLinkCount int
+		}{
+			{"applying pg com.spam.zzz", BlockApplying, 2}, {"removing hl ", BlockRemoving, 3},
+			{"applying ln com.spam.zzz", BlockApplying, 2}, {"removing  ", BlockRemoving, 3},
+		} {
+			require.NoError(t, f.index.sweeper.BeginBlockChange(t.Context(), spamBlock, test.state))
+			f.writeCells(func(transaction client.ReadWriter) { transaction.Set(key, []byte(test.value)) })
+			f.waitForBlockState(spamBlock, map[BlockState]BlockState{BlockApplying: BlockActive}[test.state])
+			require.Len(t, f.listVerifiedLinks(), test.expectedLinkCount, test.value)
+		}
+	})
 }
 
 func TestSweepRestartsInNewHistory(t *testing.T) {
@@ -32,26 +80,38 @@ func TestSweepRestartsInNewHistory(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
 				cluster := clustertest.Start(t, clustertest.Options{Network: new(memnet.Network)})
 				f := openFixture(t, cluster)
-				f.startWorker()
+				stopWorker := f.startWorker()
 				f.indexChanges(parseChange(t, referrerURL, 1, linksToSpam))
 				if test.state == BlockRemoving {
 					f.addBlockAndBeginRemoval(spamBlock)
 				} else {
 					require.NoError(t, f.index.sweeper.BeginBlockChange(t.Context(), spamBlock, BlockApplying))
 				}
-				f.endCursor(test.state)
-				sweep := f.index.sweeper.NewSweep(BlockStatus{Block: spamBlock, State: test.state})
+				f.runSweepWithoutEffect()
+				completeChange := func() (err error) {
+					for err = client.ErrUnavailable; client.IsTransient(err); {
+						err = f.index.sweeper.CompleteChange(t.Context(), BlockStatus{Block: spamBlock, State: test.state})
+					}
+					return err
+				}
 				if test.isRunningBeforeLoss {
-					require.NoError(t, sweep.RunStep(t.Context()))
+					// The sweep passes its phases, and waits for this page.
+					stopWorker()
+					f.writeChanges(parseChange(t, "https://b.com/", 1, `"links":[]`))
+					result := make(chan error, 1)
+					go func(run func() error) { result <- run() }(completeChange)
+					completeChange = func() error { return <-result }
+					require.NoError(t, indexwait.Sleep(t.Context(), 10*time.Second))
+					require.Empty(t, result)
 				}
 				cluster.RebuildCoordinators()
-				if test.isAbandoned {
+				if test.isRunningBeforeLoss {
+					f.startWorker()
+				} else if test.isAbandoned {
 					f.startMaintenance()
 					f.waitForBlockState(spamBlock, BlockActive)
 				}
-				for !sweep.IsComplete {
-					require.NoError(t, sweep.RunStep(t.Context()))
-				}
+				require.NoError(t, completeChange())
 				require.Len(t, f.listVerifiedLinks(), test.expectedLinkCount)
 			})
 		})
@@ -70,14 +130,14 @@ func TestRepairRestartsSweepThatHasPassedAMissingLink(t *testing.T) {
 			}
 		})
 		require.NoError(t, f.index.sweeper.BeginBlockChange(t.Context(), spamBlock, BlockApplying))
-		f.endCursor(BlockApplying)
+		f.runSweepWithoutEffect()
 		require.EqualValues(t, 1, f.repairIndex().RepairedCount)
 
 		repairTimestamp := f.takeSnapshot().Timestamp()
 		f.repairIndex()
 		stored, err := blocklist.ReadBlock(t.Context(), f.takeSnapshot(), spamBlock)
 		require.NoError(t, err)
-		require.Less(t, stored.Timestamp, repairTimestamp, "a repair without corrections leaves the cursor")
+		require.Less(t, stored.Timestamp, repairTimestamp, "a repair without corrections leaves the sweep")
 
 		require.NoError(t, f.index.AddBlock(t.Context(), spamBlock))
 		require.Len(t, f.listVerifiedLinks(), 2)

@@ -17,6 +17,7 @@ import (
 	"github.com/cutwater/cutwater/linkindex/internal/blocklist"
 	"github.com/cutwater/cutwater/linkindex/internal/indexwait"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
+	"github.com/cutwater/cutwater/linkindex/internal/sweep"
 )
 
 var spamBlock = Block{Kind: BlockDomain, Pattern: "spam.com"}
@@ -92,7 +93,7 @@ func TestInterruptedBlockIsCompletedAcrossBatches(t *testing.T) {
 	runBlockTest(t, func(t *testing.T, f *fixture) {
 		f.startWorker()
 		var changes []*crawl.Change
-		for index := range blocklist.SweepBatchRows + 2 {
+		for index := range sweep.MaxBatchRows + 2 {
 			changes = append(changes, parseChange(t, fmt.Sprint("https://spam.com/", index), 1, `"links":["https://ok.com/"]`))
 		}
 		f.indexChanges(changes...)

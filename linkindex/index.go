@@ -24,6 +24,7 @@ import (
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
 	"github.com/cutwater/cutwater/linkindex/internal/verify"
 	"github.com/cutwater/cutwater/observer"
+	"github.com/cutwater/cutwater/scheduler"
 )
 
 const (
@@ -41,6 +42,9 @@ var ErrIncompatibleSchema = schema.ErrIncompatibleSchema
 
 // IsSupportedSchema reports whether Open accepts an index with the schema version.
 func IsSupportedSchema(version string) bool { return schema.IsSupportedSchema(version) }
+
+// NewScheduler returns the scheduler that has the jobs of the index in cluster.
+func NewScheduler(cluster *client.Client) *scheduler.Scheduler { return schema.NewScheduler(cluster) }
 
 // Index is a handle on the link index of a cluster. It holds no per-page state
 // and is safe for concurrent use.

@@ -14,6 +14,8 @@ import (
 type PageBlocks struct {
 	// Blocks match the page's URL.
 	Blocks []Block
+	// IsApplying reports that there are Blocks, and none has reached all pages yet.
+	IsApplying bool
 	// HiddenLinkCount counts the links of its indexed version that are hidden, and LinkBlocks match those.
 	HiddenLinkCount int
 	LinkBlocks      []Block
@@ -31,6 +33,8 @@ func (x *Index) GetPageBlocks(ctx context.Context, reader client.Reader, url str
 	}
 	matcher := blocklist.Matcher{Set: blocklist.NewSet(blocks, BlockApplying, BlockActive), Resolver: x.metadata.GetDomains()}
 	result := PageBlocks{Blocks: matcher.ListMatches(url), HiddenLinkCount: len(hiddenLinks)}
+	active := blocklist.Matcher{Set: blocklist.NewSet(blocks, BlockActive), Resolver: matcher.Resolver}
+	result.IsApplying = len(result.Blocks) > 0 && !active.MatchesURL(url)
 	for _, link := range hiddenLinks {
 		for _, block := range matcher.ListMatches(link.URL) {
 			if !slices.Contains(result.LinkBlocks, block) {

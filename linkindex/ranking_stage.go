@@ -18,6 +18,9 @@ import (
 // RankingObserverName is the name of Index.RankingObserver.
 const RankingObserverName = ranking.ObserverName
 
+// RankingFillJobName is the name of the scheduler.Progress of Index.FillRankingViews.
+const RankingFillJobName = ranking.FillJobName
+
 // RankingState is the Phase of the ranking views, which holds from the snapshot Since on.
 type RankingState = ranking.State
 

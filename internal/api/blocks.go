@@ -38,8 +38,10 @@ type BlocksResponse struct {
 // PageBlocksResponse says how blocks affect one page.
 type PageBlocksResponse struct {
 	// Blocks match its URL.
-	Blocks          []Block `json:"blocks,omitempty"`
-	HiddenLinkCount int     `json:"hidden_links"`
+	Blocks []Block `json:"blocks,omitempty"`
+	// IsApplying reports that none of them has reached all pages yet.
+	IsApplying      bool `json:"applying,omitempty"`
+	HiddenLinkCount int  `json:"hidden_links"`
 	// LinkBlocks match those links, and are listed only for the scope admin.
 	LinkBlocks []Block `json:"link_blocks,omitempty"`
 	Snapshot

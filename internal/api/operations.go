@@ -9,6 +9,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/client/admin"
+	"github.com/cutwater/cutwater/scheduler"
 )
 
 // VerifyOptions configures Client.Verify.
@@ -128,6 +129,8 @@ type StatusResponse struct {
 	Observers      []ObserverStatus `json:"observers,omitempty"`
 	ObserversError string           `json:"observers_error,omitempty"`
 	Ingest         IngestStatus     `json:"ingest"`
+	// Jobs is as in JobsResponse. It is empty if the shard of the metadata is unavailable.
+	Jobs []scheduler.Progress `json:"jobs,omitempty"`
 	// RecoveryWaits lists the restarted nodes that wait for one that does not answer.
 	RecoveryWaits []admin.RecoveryWait `json:"recovery_waits,omitempty"`
 	// Usage is that of the gateway that answered.

@@ -3,6 +3,7 @@ package api
 import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/client/admin"
+	"github.com/cutwater/cutwater/scheduler"
 )
 
 // Rates holds cluster-wide events per second, summed over the stores.
@@ -78,10 +79,11 @@ type OverviewResponse struct {
 	// the quarantined ones first.
 	Index      *IndexStatus `json:"index"`
 	IndexError string       `json:"index_error,omitempty"`
-	// Observers is as in StatusResponse, and the others are as in admin.Status.
-	Observers   []ObserverStatus  `json:"observers,omitempty"`
-	IsLeaderNew bool              `json:"leader_is_new"`
-	LinkFaults  []admin.LinkFault `json:"link_faults,omitempty"`
+	// Jobs and Observers are as in StatusResponse, and the others are as in admin.Status.
+	Jobs        []scheduler.Progress `json:"jobs,omitempty"`
+	Observers   []ObserverStatus     `json:"observers,omitempty"`
+	IsLeaderNew bool                 `json:"leader_is_new"`
+	LinkFaults  []admin.LinkFault    `json:"link_faults,omitempty"`
 }
 
 // MaxOverviewBlockedRows bounds OverviewResponse.Index.BlockedRows.

@@ -20,6 +20,7 @@ import (
 	"github.com/cutwater/cutwater/internal/api"
 	"github.com/cutwater/cutwater/internal/jobs/backup"
 	"github.com/cutwater/cutwater/internal/jobs/location"
+	"github.com/cutwater/cutwater/scheduler"
 )
 
 const (
@@ -165,8 +166,9 @@ func (r *backupRun) writeBackup(ctx context.Context, outputDirectory string) (*b
 			return nil, err
 		}
 	}
-	defer r.connection.stderr.showProgress(func() string {
-		return fmt.Sprintf("copied %d of %d ranges: wrote %s", r.completeRangeCount.Load(), r.rangeCount.Load(), humanize.IBytes(uint64(r.byteCount.Load())))
+	defer r.connection.showOwnJob(ctx, func() scheduler.Progress {
+		fraction := float64(r.completeRangeCount.Load()) / float64(max(r.rangeCount.Load(), 1))
+		return newByteProgress(formatJobName("backup", r.share.Partition), "copying", fraction, r.byteCount.Load())
 	})()
 	// A partition cannot choose a new snapshot, so starting over would gain it nothing.
 	if r.resumes || !r.share.Partition.IsWhole() {

@@ -43,11 +43,11 @@ func newBlockChangeCommand(command *cobra.Command, outcome string, sendChange fu
 		} else if isDomain {
 			kind = linkindex.BlockDomain
 		}
-		hideElapsed := connection.stderr.showElapsed("updating the pages")
+		stopProgress := connection.showClusterJob(ctx, command.Name(), "updating the pages")
 		response, err := callGateway(ctx, connection, func(ctx context.Context) (*api.BlockResponse, error) {
 			return sendChange(connection.gateway, ctx, api.Block{Kind: string(kind), Pattern: arguments[0]})
 		})
-		hideElapsed()
+		stopProgress()
 		if err != nil {
 			return convertInvalidRequest(err)
 		}

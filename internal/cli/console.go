@@ -82,7 +82,11 @@ func (c *console) setStatus(status string) {
 func (c *console) showProgress(describe func() string) (stop func()) {
 	interval, show := terminalRefreshInterval, c.setStatus
 	if c.terminal == nil {
-		interval, show = logRefreshInterval, func(status string) { c.printLine("%s", status) }
+		interval, show = logRefreshInterval, func(status string) {
+			if status != "" {
+				c.printLine("%s", status)
+			}
+		}
 	}
 	stopTicks := runPeriodically(interval, func() { show(describe()) })
 	return func() {

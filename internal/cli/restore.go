@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -17,6 +16,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/api"
 	"github.com/cutwater/cutwater/internal/jobs/backup"
+	"github.com/cutwater/cutwater/scheduler"
 )
 
 // defaultRestoreParallelism lets a shard build each file from several chunks.
@@ -118,7 +118,7 @@ func (r *restoreRun) restorePartition(ctx context.Context, progress *api.Restore
 
 func (r *restoreRun) checkBackup(ctx context.Context) (backup.Summary, error) {
 	var byteCount atomic.Int64
-	defer r.showProgress("checked", &byteCount, r.reader.CountCheckedBytes())()
+	defer r.showProgress("checking", &byteCount, r.reader.CountCheckedBytes())()
 	summary, err := r.reader.CheckContent(ctx, r.parallelism, &byteCount)
 	return summary, r.explainInconsistency(err)
 }
@@ -138,11 +138,13 @@ func (r *restoreRun) explainInconsistency(err error) error {
 }
 
 // showProgress shows byteCount, labelled with verb, as a part of totalBytes.
-func (r *restoreRun) showProgress(verb string, byteCount *atomic.Int64, totalBytes int64) (stop func()) {
-	totalSize := humanize.IBytes(uint64(totalBytes))
-	return r.connection.stderr.showProgress(func() string {
-		return fmt.Sprintf("%s %s of %s", verb, humanize.IBytes(uint64(min(byteCount.Load(), totalBytes))), totalSize)
+// showProgress sends no report for the cluster's status, since the shards are closed during a restore.
+func (r *restoreRun) showProgress(phase string, byteCount *atomic.Int64, totalBytes int64) (stop func()) {
+	estimate := newEstimator(func() scheduler.Progress {
+		count := min(byteCount.Load(), totalBytes)
+		return newByteProgress("restore", phase, float64(count)/float64(max(totalBytes, 1)), count)
 	})
+	return r.connection.stderr.showProgress(func() string { return formatJobProgress(estimate()) })
 }
 
 func (r *restoreRun) importChunk(ctx context.Context, chunk []byte, startsShard bool) error {
@@ -202,7 +204,7 @@ func (r *restoreRun) visitFiles(ctx context.Context, files []backup.File, visit 
 // verifies their checksums again.
 func (r *restoreRun) importFiles(ctx context.Context, receipts map[string]string) error {
 	var byteCount atomic.Int64
-	defer r.showProgress("restored", &byteCount, r.reader.CountBytes())()
+	defer r.showProgress("restoring", &byteCount, r.reader.CountBytes())()
 	chunkSlots := semaphore.NewWeighted(int64(r.parallelism))
 	return r.visitFiles(ctx, r.reader.Files, func(ctx context.Context, file backup.File) error {
 		if _, isImported := receipts[r.getFileReceiptName(file)]; isImported {

@@ -78,6 +78,9 @@ func addSummaryRows(rows table, status *api.StatusResponse) {
 	}
 	addObserverRows(rows, status)
 	addRankingRow(rows, status.Index)
+	for _, job := range status.Jobs {
+		rows.addRow("job", job.Name+", "+formatJobProgress(job))
+	}
 
 	var unavailableCount, underReplicatedCount, lockCount int
 	var sizeBytes int64

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/linkindex"
 )
 
 // diskStatusTimeout bounds the request for the full disks after a wait has timed out.
@@ -42,7 +43,7 @@ func waitForIndex(ctx context.Context, connection *connection) (*api.WaitRespons
 }
 
 func waitForViews(ctx context.Context, connection *connection, skipsRankingViews bool) (*api.WaitResponse, error) {
-	defer connection.stderr.showElapsed("waiting for the index")()
+	defer connection.showClusterJob(ctx, linkindex.RankingFillJobName, "waiting for the index")()
 	startTime := time.Now()
 	response, err := callGateway(ctx, connection, func(ctx context.Context) (*api.WaitResponse, error) {
 		if skipsRankingViews {

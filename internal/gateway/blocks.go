@@ -99,6 +99,7 @@ func (s *service) handlePageBlocks(ctx context.Context, incoming *request) (any,
 		return err
 	})
 	response := api.PageBlocksResponse{Blocks: convertBlocks(page.Blocks), HiddenLinkCount: page.HiddenLinkCount, Snapshot: snapshot}
+	response.IsApplying = page.IsApplying
 	// These would reveal the targets of the hidden links.
 	if incoming.grantedScope == security.ScopeAdmin {
 		response.LinkBlocks = convertBlocks(page.LinkBlocks)

@@ -50,7 +50,7 @@ func (r *request) writeRefusal(failure *api.Error) {
 // bodyPaths lists the routes that read a request body.
 var bodyPaths = []string{
 	"/v1/ingest", "/v1/lookup", "/v1/verify/step", "/v1/restore/chunk", "/v1/restore/receipt", "/v1/restore/finish", revertPagesPath,
-	"/v1/initial-load/pages", "/v1/initial-load/derive", "/v1/presplit/sample",
+	"/v1/initial-load/pages", "/v1/initial-load/derive", "/v1/presplit/sample", "/v1/jobs/report",
 }
 
 func (r *route) takesBody() bool { return slices.Contains(bodyPaths, r.path) }

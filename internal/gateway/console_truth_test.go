@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/api"
 )
 
@@ -105,6 +107,24 @@ func TestConsoleSearchExplainsBlocksAndLimits(t *testing.T) {
 		browser.openRoute("#/search?" + testCase.route)
 		browser.waitForText(testCase.selector, testCase.expected)
 	}
+}
+
+func TestConsoleShowsBlockThatIsBeingApplied(t *testing.T) {
+	skipWithoutChromium(t)
+	cluster := clustertest.Start(t, clustertest.Options{})
+	stopWorker := startWorker(t, cluster)
+	gateway := startGateway(t, cluster, defaultIngestLimits)
+	gateway.indexLines(formatLine("http://a.com/", 1, `"links":["http://spam.com/"]`))
+	stopWorker()
+	var request sync.WaitGroup
+	request.Go(func() { _, _ = gateway.AddBlock(t.Context(), api.Block{Kind: "domain", Pattern: "spam.com"}) })
+	t.Cleanup(request.Wait)
+	browser := startBrowser(t, gateway)
+	browser.openRoute("#/")
+	browser.waitForText("td", `^block\|finishing\|`)
+	browser.checkLayout("overview-jobs")
+	browser.openRoute("#/search?q=http://spam.com/")
+	browser.waitForText(".alert, dd .badge", `^This URL is being blocked.* can still appear. \|not crawled$`)
 }
 
 func TestConsoleEventsShowPeakAndMatchWholeNumbers(t *testing.T) {

@@ -1117,6 +1117,41 @@ paths:
         "503": {$ref: "#/components/responses/RetryableError"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/jobs:
+    get:
+      operationId: listJobs
+      tags: [operations]
+      summary: List the running jobs with their progress
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The jobs, by name.
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobsResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/jobs/report:
+    post:
+      operationId: reportJob
+      tags: [operations]
+      summary: Show the progress of a command in the list of jobs, for 15 s
+      parameters:
+        - {name: id, in: query, required: true, description: Equal in all reports of one job., schema: {type: string}}
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        description: At most 512 bytes. An empty `name` removes the job.
+        content: {application/json: {schema: {$ref: "#/components/schemas/JobProgress"}}}
+      responses:
+        "200":
+          description: The report is stored.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/overview:
     get:
       operationId: getOverview
@@ -1901,6 +1936,7 @@ components:
           required: [hidden_links]
           properties:
             blocks: {type: array, items: {$ref: "#/components/schemas/Block"}, description: Those that match the URL.}
+            applying: {type: boolean, description: None of those has reached all pages yet.}
             hidden_links: {$ref: "#/components/schemas/Count"}
             link_blocks: {type: array, items: {$ref: "#/components/schemas/Block"}, description: Those that match the hidden links. Only for scope `admin`.}
         - $ref: "#/components/schemas/Snapshot"
@@ -2677,6 +2713,23 @@ components:
           oneOf: [{$ref: "#/components/schemas/IndexStatus"}, {type: "null"}]
         observers: {type: array, items: {$ref: "#/components/schemas/ObserverStatus"}, description: "Those that programs have registered, and `ranking` while it has blocked rows."}
         index_error: {type: string}
+        jobs: {type: array, items: {$ref: "#/components/schemas/JobProgress"}, description: Absent if there are none.}
+    JobProgress:
+      type: object
+      required: [name, phase, fraction, count, rate, unit]
+      properties:
+        name: {type: string}
+        phase: {type: string}
+        fraction: {type: number, description: "An estimate of the finished part of the phase, from 0 to 1."}
+        count: {type: integer, format: int64, description: "The work that the phase has done, in `unit`."}
+        rate: {type: number, description: "The same for one second, over the last minute."}
+        unit: {type: string, description: Empty in a phase that is not measured.}
+        remaining_ms: {type: integer, format: int64, description: An estimate for the phase. Absent while unknown.}
+    JobsResponse:
+      type: object
+      required: [jobs]
+      properties:
+        jobs: {type: array, items: {$ref: "#/components/schemas/JobProgress"}}
     StatusResponse:
       type: object
       required: [cluster, index, ingest, usage]
@@ -2718,6 +2771,7 @@ components:
         observers: {type: array, items: {$ref: "#/components/schemas/ObserverStatus"}, description: "Those that programs have registered, and `ranking` while it has blocked rows."}
         observers_error: {type: string, description: Why `observers` could not be read.}
         index_error: {type: string}
+        jobs: {type: array, items: {$ref: "#/components/schemas/JobProgress"}, description: Absent if there are none.}
         recovery_waits:
           type: array
           description: The restarted nodes that wait for one that does not answer. If the status cannot be read, the error's message has their descriptions.

@@ -17,6 +17,7 @@ import (
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/scheduler"
 )
 
 // typeBySchemaName has the Go type of every JSON body.
@@ -37,6 +38,8 @@ var typeBySchemaName = map[string]any{
 	"BlockResponse":        api.BlockResponse{},
 	"BlockListVersion":     api.BlockListVersion{},
 	"BlocksResponse":       api.BlocksResponse{},
+	"JobsResponse":         api.JobsResponse{},
+	"JobProgress":          scheduler.Progress{},
 	"PageBlocksResponse":   api.PageBlocksResponse{},
 	"RedirectsResponse":    api.RedirectsResponse{},
 	"DomainResponse":       api.DomainResponse{},
@@ -251,6 +254,13 @@ func TestEveryOperationConformsToTheDocument(t *testing.T) {
 	send(http.MethodPost, "/v1/expire?not_seen_since=2020-01-01T00:00:00Z&dry_run=true", "", "")
 	send(http.MethodPost, "/v1/revert?domain=a.com&to="+timestamp, "", "")
 	require.Contains(t, send(http.MethodPost, "/v1/revert/pages?backup=b&dry_run=true", "application/json", `{"start_row":"","end_row":"/w==","pages":[],"last":true}`), `"action":"removed"`)
+	const report = `{"name":"export","phase":"copying","fraction":0.5,"count":9,"rate":3,"unit":"bytes","remaining_ms":3}`
+	send(http.MethodPost, "/v1/jobs/report?id=1", "application/json", report)
+	for _, target := range []string{"/v1/jobs", "/v1/status"} {
+		require.Contains(t, send(http.MethodGet, target, "", ""), report)
+	}
+	send(http.MethodPost, "/v1/jobs/report?id=1", "application/json", strings.Replace(report, "export", "", 1))
+	require.JSONEq(t, `{"jobs":[]}`, send(http.MethodGet, "/v1/jobs", "", ""))
 	send(http.MethodGet, "/v1/blocks", "", "")
 	send(http.MethodGet, "/v1/blocks/version", "", "")
 	send(http.MethodGet, "/v1/page/blocks?url=http://spam.com/", "", "")

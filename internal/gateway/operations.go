@@ -48,6 +48,11 @@ func (s *service) readStatus(ctx context.Context) (*api.StatusResponse, error) {
 			return status.Name == linkindex.RankingObserverName && status.BlockedCount == 0
 		})
 	})
+	group.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, statusWatermarkTimeout)
+		defer cancel()
+		response.Jobs, _ = linkindex.NewScheduler(s.cluster).ListProgress(ctx) // The shard's state is listed.
+	})
 	group.Go(func() { response.RecoveryWaits = admin.New(s.cluster).ListRecoveryWaits(ctx) })
 	cluster, err := admin.New(s.cluster).GetStatusWithCoordinatorTimeout(ctx, statusCoordinatorTimeout)
 	group.Wait()

@@ -41,6 +41,7 @@ func listRoutes() []route {
 	// These can be the remedy for what the waits are waiting for.
 	operatorCommands := newConcurrencyLimit("operator commands", 1024)
 	statuses := newConcurrencyLimit("status requests", 64)
+	jobs := newConcurrencyLimit("requests about jobs", 256)
 	samples := newConcurrencyLimit("overview and shard list requests", 256)
 	backups := newBufferingLimit("backup and restore requests", 64, 8<<20)
 	exportStreams := newBufferingLimit("export streams", 40, 24<<20)
@@ -101,6 +102,8 @@ func listRoutes() []route {
 		{get, "/v1/presplit", write, (*service).handlePlanPresplit, nil, queryTimeout, queries},
 		{post, "/v1/presplit/sample", write, (*service).handlePresplitSample, nil, 0, newBufferingLimit("samples of an input", 1, presplitMemoryBytes)},
 		{get, statusPath, read, (*service).handleStatus, nil, queryTimeout, statuses},
+		{get, "/v1/jobs", read, (*service).handleJobs, nil, queryTimeout, jobs},
+		{post, "/v1/jobs/report", read, (*service).handleJobReport, []string{"id"}, queryTimeout, jobs},
 		{get, "/v1/overview", read, (*service).handleOverview, []string{"since_ms"}, queryTimeout, samples},
 		{get, "/v1/shards", read, (*service).handleShards, []string{"filter", "state", "order", "offset", "limit"}, queryTimeout, samples},
 		{get, "/v1/scan", admin, (*service).handleScan, reading("table", "kind", "start", "end", "prefix", "column", "limit", "cursor"), queryTimeout, newBufferingLimit("scans", 16, 3*maxScanPageBytes)},

@@ -78,7 +78,7 @@ func newClusterSample(status *api.StatusResponse, startTime time.Time, previous 
 	sample := &clusterSample{startTime: startTime, expiry: startTime.Add(interval)}
 	sample.overview, sample.shards = summarizeStatus(status)
 	sample.overview.Workers = slices.DeleteFunc(status.Cluster.Workers, func(worker admin.WorkerStatus) bool { return worker.Observer != linkindex.ObserverName })
-	sample.overview.IntervalMilliseconds = interval.Milliseconds()
+	sample.overview.IntervalMilliseconds, sample.overview.Jobs = interval.Milliseconds(), status.Jobs
 
 	point := api.Sample{UnixMilliseconds: startTime.UnixMilli()}
 	if index := status.Index; index != nil {

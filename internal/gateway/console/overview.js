@@ -1,5 +1,5 @@
 import { renderChart } from "./chart.js";
-import { renderAlert, renderChoices, renderHeading, renderStatistics } from "./components.js";
+import { renderAlert, renderCard, renderChoices, renderHeading, renderStatistics, renderTable } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatBytes, formatCompact, formatCount, formatDuration, formatInteger, formatRate } from "./format.js";
 import { isStoreSilent, listProblems } from "./health.js";
@@ -67,6 +67,19 @@ function renderSummary({ stores, coordinators, workers, shards, index }) {
   ]);
 }
 
+const JOB_COLUMNS = [
+  { title: "Job", renderCell: (job) => job.name },
+  { title: "Phase", renderCell: (job) => job.phase },
+  { title: "Done", renderCell: (job) => (job.unit ? `${Math.floor(100 * job.fraction)}%` : "–") },
+  { title: "Rate", renderCell: formatJobRate },
+  { title: "Time left", renderCell: (job) => (job.remaining_ms ? formatDuration(job.remaining_ms) : "–") },
+];
+
+function formatJobRate({ rate, unit }) {
+  if (!unit) return "–";
+  return unit === "bytes" ? `${formatBytes(rate)}/s` : `${formatRate(rate)} ${unit}/s`;
+}
+
 export const overviewPage = {
   title: "Overview",
   getChartRange,
@@ -78,6 +91,7 @@ export const overviewPage = {
       createElement("div.alerts", listProblems(state.overview).map(({ severity, title, explanation, href }) =>
         renderAlert(severity, createElement("a", { href }, title), explanation))),
       renderSummary(state.overview),
+      state.overview.jobs && renderCard("Jobs", null, renderTable(JOB_COLUMNS, state.overview.jobs)),
       createElement("div.charts", CHARTS.map((chart) => renderChart(chart, range, state.selectedTime))),
     ];
   },

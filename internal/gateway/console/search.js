@@ -85,10 +85,11 @@ function describeVariant({ page, count }) {
   return page.state === "absent" && !page.pending ? `not crawled, ${formatCount(count, "inlink")}` : formatCount(count, "inlink");
 }
 
-function renderBlockAlerts({ blocks, hidden_links: hiddenLinkCount, link_blocks: linkBlocks }) {
+function renderBlockAlerts({ blocks, applying: isApplying, hidden_links: hiddenLinkCount, link_blocks: linkBlocks }) {
   const renderBlocks = (list, effect) => list.map(({ kind, pattern }) => [`The block of ${kind} `, createElement("code.crawled", pattern), ` ${effect}. `]);
   return createElement("div.alerts",
-    blocks && renderAlert("warning", "This URL is blocked", renderBlocks(blocks, "keeps its page out of the index, and hides the links to it")),
+    isApplying && renderAlert("warning", "This URL is being blocked", renderBlocks(blocks, "has not reached all pages, so its page and links to it can still appear")),
+    blocks && !isApplying && renderAlert("warning", "This URL is blocked", renderBlocks(blocks, "keeps its page out of the index, and hides the links to it")),
     hiddenLinkCount > 0 && renderAlert("warning", `${formatCount(hiddenLinkCount, "outlink")} hidden`,
       linkBlocks ? renderBlocks(linkBlocks, "matches a target") : "Blocks match their targets. An admin token shows which."));
 }
@@ -105,7 +106,7 @@ function renderDomain({ selected: { domain }, isDomainQuery }) {
 }
 
 function renderPage({ selected: { url, count, page, duplicates }, variants, isDomainQuery, features, blocks }) {
-  const state = blocks.blocks && page.state === "absent" ? "blocked" : page.state;
+  const state = blocks.blocks && !blocks.applying && page.state === "absent" ? "blocked" : page.state;
   const facts = [
     isDomainQuery && ["URL", renderSearchLink(url)],
     ["State", [renderBadge(state, state === "absent" ? "not crawled" : state),

@@ -58,30 +58,27 @@ var ErrBlockSuperseded = errors.New("a concurrent request has reversed the chang
 // BlockListVersionKey is written by every transaction that changes the state of a block.
 var BlockListVersionKey = client.Key{Table: schema.BlockTable, Row: "version", Column: "version"}
 
-// StoredBlock is a cell of schema.BlockTable. Its row is the kind, a space and the pattern. Its
-// value is the state, sweepTable and sweepRow, separated by spaces.
+// StoredBlock is a cell of schema.BlockTable. Its row is the kind, a space and the pattern. Its value is the
+// state. Releases up to v0.5.0 added a space and the cursor of a sweep, which is ignored.
 type StoredBlock struct {
 	BlockStatus
-	// The sweep continues at sweepRow of sweepTable. Both are empty once it has notified all pages.
-	sweepTable, sweepRow string
-	Timestamp            client.Timestamp
+	Timestamp client.Timestamp
 }
 
 func (b Block) buildKey() client.Key {
 	return client.Key{Table: schema.BlockTable, Row: string(b.Kind) + " " + b.Pattern, Column: schema.ValueColumn}
 }
 
-// WriteCell stores the state and the cursor of b.
+// WriteCell stores the state of b. That starts its sweep again, if it has one.
 func (b *StoredBlock) WriteCell(transaction client.ReadWriter) {
-	transaction.Set(b.buildKey(), []byte(string(b.State)+" "+b.sweepTable+" "+b.sweepRow))
+	transaction.Set(b.buildKey(), []byte(b.State))
 }
 
 // decodeBlockCell returns an empty State for an absent cell.
 func decodeBlockCell(cell client.Cell) (StoredBlock, error) {
 	kind, pattern, _ := strings.Cut(cell.Row, " ")
-	state, cursor, _ := strings.Cut(string(cell.Value), " ")
+	state, _, _ := strings.Cut(string(cell.Value), " ")
 	stored := StoredBlock{BlockStatus: BlockStatus{Block{BlockKind(kind), pattern}, BlockState(state)}, Timestamp: cell.Timestamp}
-	stored.sweepTable, stored.sweepRow, _ = strings.Cut(cursor, " ")
 	if err := stored.validatePattern(); err != nil {
 		return stored, &schema.MalformedRowError{Key: cell.Key, Cause: err}
 	}

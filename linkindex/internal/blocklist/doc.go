@@ -4,7 +4,7 @@
 // page by a tombstone, and hides the links of other pages to it (rewrite.go). So the views
 // remain a function of the indexed versions, and only a query that follows redirects needs
 // the blocks. A sweep notifies the observer of the pages that were indexed earlier (sweep.go),
-// once no transaction with an older block list can commit (fence.go).
+// as a job of the scheduler, once no transaction with an older block list can commit (fence.go).
 //
 // The observer takes a read lock that belongs to its version of the list, and a fence writes the
 // locked cells. The fence is repeated in three shards of the page table. While the list's own shard

@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/linkindex/internal/indexwait"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
+	"github.com/cutwater/cutwater/linkindex/internal/sweep"
 )
 
 // A full disk may admit only the transactions that set no value, and the pages that it refuses
@@ -18,19 +18,13 @@ import (
 // sweepCheckInterval is the delay between two scans for unswept pages on such a disk.
 const sweepCheckInterval = time.Second
 
-// isStalledByFullDisk reports whether the workers have tried nearly all changes at or below
-// through, and a full disk has refused some.
-func isStalledByFullDisk(progress client.Progress, through client.Timestamp) bool {
-	return progress.Stable >= through && progress.Backlog <= SweepBatchRows && slices.ContainsFunc(progress.BlockedRows, indexwait.IsBlockedByFullDisk)
-}
-
-// WaitUntilAttempted returns once the changes at or below through are processed, or isStalledByFullDisk
-// holds. It does not wait for quarantined pages, which stay notified. If it has passed over any page,
+// WaitUntilAttempted returns once the changes at or below through are processed, or a full disk has refused
+// them. It does not wait for quarantined pages, which stay notified. If it has passed over any page,
 // progress.Processed is below through.
 func (s *Sweeper) WaitUntilAttempted(ctx context.Context, through client.Timestamp) (progress client.Progress, err error) {
 	err = indexwait.PollUntil(ctx, indexwait.PollInterval, func() (_ bool, err error) {
 		progress, err = indexwait.GetProgress(ctx, s.cluster)
-		return progress.ProcessedExceptQuarantined >= through || isStalledByFullDisk(progress, through), err
+		return sweep.GetAttemptedTimestamp(progress) >= through, err
 	})
 	return progress, err
 }

@@ -54,12 +54,8 @@ func (s *Sweeper) listUnsweptPages(ctx context.Context, status BlockStatus, sour
 		return nil, err
 	}
 	check := sweepCheck{reader: snapshot, changed: s.cache.newBlockMatcher(NewSet([]BlockStatus{status}, status.State)), enforced: s.cache.newBlockMatcher(list.enforced)}
-	tables := []string{schema.PageTable, schema.InlinkTable}
-	if status.State == BlockRemoving {
-		tables = []string{schema.HiddenLinkTable}
-	}
-	for _, table := range tables {
-		rows := (&StoredBlock{BlockStatus: status, sweepTable: table}).getSweepRange()
+	for _, rows := range status.listSweepRanges() {
+		table := rows.Table
 		if table == schema.PageTable && sourceThrough != 0 {
 			rows.Column = ""
 		}

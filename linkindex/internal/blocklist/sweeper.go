@@ -29,7 +29,7 @@ func (s *Sweeper) AddBlock(ctx context.Context, block Block) error {
 	if err := indexwait.RetryWhileTooOld(ctx, func() error { return s.BeginBlockChange(ctx, block, BlockApplying) }); err != nil {
 		return err
 	}
-	return indexwait.RetryWhileTooOld(ctx, func() error { return s.sweepBlock(ctx, BlockStatus{block, BlockApplying}) })
+	return s.CompleteChange(ctx, BlockStatus{block, BlockApplying})
 }
 
 // RemoveBlock returns once block is absent.
@@ -37,7 +37,7 @@ func (s *Sweeper) RemoveBlock(ctx context.Context, block Block) error {
 	if err := indexwait.RetryWhileTooOld(ctx, func() error { return s.BeginBlockChange(ctx, block, BlockRemoving) }); err != nil {
 		return err
 	}
-	return indexwait.RetryWhileTooOld(ctx, func() error { return s.sweepBlock(ctx, BlockStatus{block, BlockRemoving}) })
+	return s.CompleteChange(ctx, BlockStatus{block, BlockRemoving})
 }
 
 // BeginBlockChange gives block the state BlockApplying or BlockRemoving, unless it has that
@@ -58,15 +58,13 @@ func (s *Sweeper) BeginBlockChange(ctx context.Context, block Block, state Block
 				previousState = stored.State
 			}
 		}
-		next := StoredBlock{BlockStatus: BlockStatus{block, state}}
-		next.resetCursor()
 		if err != nil || previousState == state || previousState == state.getFinalState() {
 			return err
 		}
 		if previousState == "" && len(blocks) >= MaxBlocks {
 			return fmt.Errorf("%w: the index is at its limit of %d blocks", ErrInvalidBlock, MaxBlocks)
 		}
-		next.WriteCell(transaction)
+		(&StoredBlock{BlockStatus: BlockStatus{block, state}}).WriteCell(transaction)
 		return supersedeBlockList(ctx, transaction)
 	})
 	return err

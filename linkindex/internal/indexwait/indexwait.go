@@ -37,11 +37,19 @@ func PollUntil(ctx context.Context, interval time.Duration, isComplete func() (b
 		if isDone, err := isComplete(); isDone || err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(interval):
+		if err := Sleep(ctx, interval); err != nil {
+			return err
 		}
+	}
+}
+
+// Sleep returns after duration, or with an error once ctx ends.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
 	}
 }
 

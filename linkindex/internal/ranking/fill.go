@@ -2,8 +2,9 @@ package ranking
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"strings"
+	"time"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
@@ -11,7 +12,9 @@ import (
 	"github.com/cutwater/cutwater/linkindex/internal/indexwait"
 	"github.com/cutwater/cutwater/linkindex/internal/metadata"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
+	"github.com/cutwater/cutwater/linkindex/internal/sweep"
 	"github.com/cutwater/cutwater/observer"
+	"github.com/cutwater/cutwater/scheduler"
 )
 
 // An existing index is filled by its first stage, so that the fill conflicts with nothing. In
@@ -19,11 +22,12 @@ import (
 // and sets that cell. Fill notifies every page, and counts only the quarantined ones itself.
 
 const (
-	// fillRowPrefix starts the rows of the fill's cursors in schema.MetadataTable.
+	// A row of schema.MetadataTable that starts with fillRowPrefix means that the pages must be notified.
+	// Releases up to v0.5.0 kept a cursor in each.
 	fillRowPrefix = "ranking_fill/"
-	// fillStepPages bounds the backlog that the fill of one range adds to the first stage.
-	fillStepPages = 1024
-	// maxFillLag bounds that of the second stage to 3 s. No query reads its views yet.
+	// drainStepDuration is how often the fill counts the queued cells.
+	drainStepDuration = time.Second
+	// maxFillLag bounds the lag of the second stage to 3 s. No query reads its views yet.
 	maxFillLag client.Timestamp = 3000 << 18
 )
 
@@ -79,6 +83,12 @@ func (u *Updates) addVersion(indexed client.Cell, domains *domain.Resolver) {
 	}
 }
 
+// FillJobName is the name of the job of Fill.
+const FillJobName = "ranking fill"
+
+// errNotFilling ends the job of a fill that another process has finished.
+var errNotFilling = errors.New("the ranking views are not being filled")
+
 // Fill returns once a configured index is in a final phase. It needs workers for both stages. Any
 // number of calls may run concurrently, and one that is interrupted loses nothing.
 func (v *Views) Fill(ctx context.Context) error {
@@ -87,81 +97,120 @@ func (v *Views) Fill(ctx context.Context) error {
 		err = v.notifyQueuedBuckets(ctx)
 	}
 	if err == nil && state.Phase == PhaseFilling {
-		err = v.fillRanges(ctx, state)
+		err = schema.NewScheduler(v.cluster).Execute(ctx, v.newFillJob())
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, errNotFilling) {
 		return fmt.Errorf("fill the ranking views: %w", err)
 	}
 	return nil
 }
 
-func (v *Views) fillRanges(ctx context.Context, filling State) error {
-	snapshot, err := v.cluster.NewSnapshot(ctx)
-	if err != nil {
-		return err
+func (v *Views) newFillJob() scheduler.Job {
+	return scheduler.Job{
+		ID: FillJobName, Name: FillJobName, Options: sweep.NewOptions(v.cluster),
+		ReadVersion: func(ctx context.Context, reader client.Reader) (string, error) {
+			state, err := ReadState(ctx, reader)
+			if err == nil && state.Phase != PhaseFilling {
+				err = errNotFilling
+			}
+			return state.Since.String(), err
+		},
+		NewPhases: func() []scheduler.Phase {
+			return []scheduler.Phase{
+				v.newPagePhase(),
+				{Name: "applying the queue", Unit: "batches", PlanTasks: v.planDrain, RunStep: v.awaitDrain},
+			}
+		},
+		Finish: completeFill,
 	}
-	cursors, err := metadata.ListCursors(ctx, snapshot, fillRowPrefix)
-	if err == nil {
-		err = metadata.AdvanceCursors(ctx, cursors, v.fillStep)
+}
+
+// newPagePhase notifies every page, unless an initial load has queued their updates.
+func (v *Views) newPagePhase() scheduler.Phase {
+	// A run from before PhaseFilling may be about to write the first indexed version of a page.
+	rows := client.Range{Table: schema.PageTable, Column: schema.SourceColumn}
+	notifying := sweep.NewNotifier(v.cluster, client.WriteOptions{}).NewPhase("reading the pages", rows)
+	phase := notifying
+	phase.PlanTasks = func(ctx context.Context) ([]scheduler.Task, error) {
+		snapshot, err := v.cluster.NewSnapshot(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if markers, err := metadata.ListCursors(ctx, snapshot, fillRowPrefix); err != nil || len(markers) == 0 {
+			return nil, err
+		}
+		return notifying.PlanTasks(ctx)
 	}
-	if err != nil {
-		return err
-	}
-	if err := v.countRemainingPages(ctx); err != nil {
-		return err
-	}
-	now, err := v.cluster.AllocateTimestamp(ctx)
-	if err == nil {
-		err = v.waitForStage(ctx, v.Observer(), now, func(progress client.Progress) client.Timestamp { return progress.Processed })
-	}
-	if err != nil {
-		return err
-	}
-	_, err = v.cluster.Update(ctx, func(transaction client.ReadWriter) error {
-		// A rollback may have undone steps that this call has seen.
-		if err := v.cluster.CheckToken(ctx, snapshot.Token()); err != nil {
+	phase.RunStep = func(ctx context.Context, commit scheduler.CommitFunc) error {
+		now, err := v.cluster.AllocateTimestamp(ctx)
+		if err == nil {
+			err = v.waitForStage(ctx, v.Observer(), now-min(now, maxFillLag), getProcessedExceptQuarantined)
+		}
+		if err != nil {
 			return err
 		}
-		state, err := ReadState(ctx, transaction)
-		if state == filling {
-			transaction.Set(schema.RankingPhaseKey, []byte(PhaseComplete))
-		}
+		return notifying.RunStep(ctx, commit)
+	}
+	return phase
+}
+
+// planDrain returns one task, which ends once the second stage has reached the timestamp in its End.
+// Its size is the number of queued cells.
+func (v *Views) planDrain(ctx context.Context) ([]scheduler.Task, error) {
+	if err := v.countRemainingPages(ctx); err != nil {
+		return nil, err
+	}
+	snapshot, err := v.cluster.NewSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	cellCount, err := countQueuedCells(ctx, snapshot)
+	return []scheduler.Task{{End: []byte(snapshot.Timestamp().String()), Size: cellCount}}, err
+}
+
+// awaitDrain waits for up to drainStepDuration, and records how much of the queue is left.
+func (v *Views) awaitDrain(ctx context.Context, commit scheduler.CommitFunc) error {
+	var progress client.Progress
+	through, err := v.cluster.AllocateTimestamp(ctx)
+	if deadline := time.Now().Add(drainStepDuration); err == nil {
+		err = indexwait.PollUntil(ctx, indexwait.PollInterval, func() (_ bool, err error) {
+			progress, err = observer.GetProgress(ctx, v.cluster, v.Observer())
+			return progress.Processed >= through || time.Now().After(deadline), err
+		})
+	}
+	if err != nil {
 		return err
-	})
+	}
+	step := func(transaction client.ReadWriter, task scheduler.Task) (*scheduler.Task, int64, error) {
+		end, err := client.ParseTimestamp(string(task.End))
+		if err != nil || progress.Processed >= end {
+			return nil, task.Size, err
+		}
+		cellCount, err := countQueuedCells(ctx, transaction)
+		appliedCount := max(task.Size-cellCount, 0)
+		task.Size -= appliedCount
+		return &task, appliedCount, err
+	}
+	_, err = commit(client.WriteOptions{UsesDiskReserve: true}, step)
 	return err
 }
 
-// fillStep notifies the next pages of a range, and waits until the first stage has processed them.
-func (v *Views) fillStep(ctx context.Context, cursorKey client.Key) (hasMore bool, _ error) {
-	timestamp, err := v.cluster.Update(ctx, func(transaction client.ReadWriter) error {
-		cursor, err := transaction.Get(ctx, cursorKey)
-		if hasMore = false; err != nil || !cursor.Exists {
-			return err
-		}
-		// A run from before PhaseFilling may be about to write the first indexed version of a page.
-		rows := client.Range{Table: schema.PageTable, Start: string(cursor.Value), End: strings.TrimPrefix(cursorKey.Row, fillRowPrefix), Column: schema.SourceColumn, Limit: fillStepPages + 1}
-		keys, err := schema.CollectRows(schema.DecodeRows(transaction.Scan(ctx, rows), func(cell client.Cell) (client.Key, error) { return cell.Key, nil }))
-		if hasMore = len(keys) > fillStepPages; hasMore {
-			transaction.Set(cursorKey, []byte(keys[fillStepPages].Row))
-		} else {
-			transaction.Delete(cursorKey)
-		}
-		for _, key := range keys[:min(len(keys), fillStepPages)] {
-			transaction.Notify(key)
-		}
-		return err
-	})
-	if err != nil || !hasMore {
-		return false, err
+func countQueuedCells(ctx context.Context, reader client.Reader) (cellCount int64, _ error) {
+	counts, err := schema.SumFirstValues(ctx, reader, buildKeys(updateTable, bucketRows[:]))
+	for _, count := range counts {
+		cellCount += count
 	}
-	if err := v.waitForStage(ctx, schema.NewObserver(nil), timestamp, getProcessedExceptQuarantined); err != nil {
-		return false, err
+	return cellCount, err
+}
+
+// completeFill ends PhaseFilling.
+func completeFill(ctx context.Context, transaction client.ReadWriter) error {
+	markers, err := metadata.ListCursors(ctx, transaction, fillRowPrefix)
+	for _, marker := range markers {
+		transaction.Delete(marker.Key)
 	}
-	now, err := v.cluster.AllocateTimestamp(ctx)
-	if err != nil {
-		return false, err
-	}
-	return true, v.waitForStage(ctx, v.Observer(), now-min(now, maxFillLag), getProcessedExceptQuarantined)
+	transaction.Set(schema.RankingPhaseKey, []byte(PhaseComplete))
+	return err
 }
 
 func getProcessedExceptQuarantined(progress client.Progress) client.Timestamp {
@@ -230,12 +279,7 @@ func (v *Views) completeEmptyIndex(ctx context.Context) error {
 		if isEmpty, err := isTableEmpty(ctx, transaction, schema.PageTable, schema.SourceColumn); err != nil || !isEmpty {
 			return err
 		}
-		cursors, err := metadata.ListCursors(ctx, transaction, fillRowPrefix)
-		for _, cursor := range cursors {
-			transaction.Delete(cursor.Key)
-		}
-		transaction.Set(schema.RankingPhaseKey, []byte(PhaseComplete))
-		return err
+		return completeFill(ctx, transaction)
 	})
 	return err
 }

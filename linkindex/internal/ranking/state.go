@@ -163,7 +163,8 @@ func (v *Views) prepareTables(ctx context.Context, transaction client.ReadWriter
 	if hasRows {
 		return PhaseComplete, nil
 	}
-	return PhaseFilling, metadata.CreateCursors(ctx, v.cluster, transaction, fillRowPrefix)
+	transaction.Set(client.Key{Table: schema.MetadataTable, Row: fillRowPrefix, Column: schema.ValueColumn}, nil)
+	return PhaseFilling, nil
 }
 
 // HasLostPhase reports whether the index is in PhaseUndecided although its ranking views have rows.

@@ -18,10 +18,11 @@
 //     that the page has changed its declarations.
 //   - cs, by content hash: the counter of the cluster's size.
 //   - dm, by domain: the counter of its four totals.
-//   - linkindex_blocks, by kind and pattern: a block's state, and the cursor of its sweep. The rows
+//   - linkindex_blocks, by kind and pattern: a block's state. The rows
 //     that start with "version" are the list's version and its fences.
-//   - linkindex: schema_version and suffix_list; upgrade/END and ranking_fill/END, the cursors of
-//     those jobs; ranking_views, their phase; expiry/RUN and expired/RUN, the last step of an
+//   - linkindex: schema_version and suffix_list; job/ and job_task/, the scheduler's rows;
+//     upgrade/END, the cursors of an upgrade; ranking_fill/, while a fill must read the pages;
+//     ranking_views, their phase; expiry/RUN and expired/RUN, the last step of an
 //     expiry and its URLs; revert/HASH, the progress of a revert; and repair, which orders
 //     concurrent repairs.
 //

@@ -2,10 +2,16 @@ package schema
 
 import (
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/scheduler"
 )
 
 // MetadataTable has the schema version and the suffix list. It is all that Open writes.
 const MetadataTable = "linkindex"
+
+// NewScheduler returns the scheduler of the index's jobs. Its rows do not keep a cluster from counting as empty.
+func NewScheduler(cluster *client.Client) *scheduler.Scheduler {
+	return scheduler.New(cluster, MetadataTable)
+}
 
 // The other tables, and the columns. Names are short because every cell carries them.
 const (
