@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/process/monitor"
-	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/internal/store/replica"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
@@ -33,16 +32,12 @@ func (s *store) sampleHealth() (health.NodeSample, map[*multiraft.Group]health.R
 	return s.sampleNodeHealth(), samples
 }
 
-// checkTransferTarget implements multiraft.GroupConfig.CheckTransferTarget. The request also carries
-// the running claims, so that the next leader does not dispatch their rows again.
+// checkTransferTarget implements multiraft.GroupConfig.CheckTransferTarget.
 func (s *store) checkTransferTarget(ctx context.Context, r *replica.Replica, nodeID, commitIndex uint64) error {
-	request := &pb.HandOverClaimsRequest{ShardStart: r.GetShard().Start, CommitIndex: commitIndex}
-	if l := leader.FindByReplica(r); l != nil {
-		request.Claims = s.dispatcher.ExportClaims(l)
-	}
+	offer := &pb.OfferLeadershipRequest{ShardStart: r.GetShard().Start, CommitIndex: commitIndex}
 	ctx, cancel := context.WithTimeout(ctx, timing.TransferCheckTimeout)
 	defer cancel()
-	_, err := s.router.CallStore(ctx, nodeID, &pb.Request{Body: &pb.Request_HandOverClaims{HandOverClaims: request}})
+	_, err := s.router.CallStore(ctx, nodeID, &pb.Request{Body: &pb.Request_OfferLeadership{OfferLeadership: offer}})
 	if code, isRejected := routing.GetFailureCode(err); err != nil && (!isRejected || code == pb.Failure_OVERLOADED) {
 		return errors.Join(health.ErrCatchingUp, err)
 	}

@@ -472,6 +472,7 @@ type Request struct {
 	//	*Request_ConditionalWrite
 	//	*Request_Decide
 	//	*Request_Resolve
+	//	*Request_RenewClaim
 	//	*Request_FinishClaim
 	//	*Request_Progress
 	//	*Request_Observe
@@ -495,10 +496,9 @@ type Request struct {
 	//	*Request_Sample
 	//	*Request_AwaitMoves
 	//	*Request_Claim
-	//	*Request_RenewClaim
 	//	*Request_AwaitFreeze
 	//	*Request_AwaitChecksum
-	//	*Request_HandOverClaims
+	//	*Request_OfferLeadership
 	//	*Request_Describe
 	//	*Request_CommitLog
 	//	*Request_Salvage
@@ -615,6 +615,15 @@ func (x *Request) GetResolve() *ResolveRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Resolve); ok {
 			return x.Resolve
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetRenewClaim() *RenewClaimRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_RenewClaim); ok {
+			return x.RenewClaim
 		}
 	}
 	return nil
@@ -827,15 +836,6 @@ func (x *Request) GetClaim() *ClaimRequest {
 	return nil
 }
 
-func (x *Request) GetRenewClaim() *RenewClaimRequest {
-	if x != nil {
-		if x, ok := x.Body.(*Request_RenewClaim); ok {
-			return x.RenewClaim
-		}
-	}
-	return nil
-}
-
 func (x *Request) GetAwaitFreeze() *MergeIntent {
 	if x != nil {
 		if x, ok := x.Body.(*Request_AwaitFreeze); ok {
@@ -854,10 +854,10 @@ func (x *Request) GetAwaitChecksum() *ChecksumCommand {
 	return nil
 }
 
-func (x *Request) GetHandOverClaims() *HandOverClaimsRequest {
+func (x *Request) GetOfferLeadership() *OfferLeadershipRequest {
 	if x != nil {
-		if x, ok := x.Body.(*Request_HandOverClaims); ok {
-			return x.HandOverClaims
+		if x, ok := x.Body.(*Request_OfferLeadership); ok {
+			return x.OfferLeadership
 		}
 	}
 	return nil
@@ -940,6 +940,10 @@ type Request_Decide struct {
 
 type Request_Resolve struct {
 	Resolve *ResolveRequest `protobuf:"bytes,7,opt,name=resolve,proto3,oneof"`
+}
+
+type Request_RenewClaim struct {
+	RenewClaim *RenewClaimRequest `protobuf:"bytes,19,opt,name=renew_claim,json=renewClaim,proto3,oneof"`
 }
 
 type Request_FinishClaim struct {
@@ -1035,10 +1039,6 @@ type Request_Claim struct {
 	Claim *ClaimRequest `protobuf:"bytes,18,opt,name=claim,proto3,oneof"`
 }
 
-type Request_RenewClaim struct {
-	RenewClaim *RenewClaimRequest `protobuf:"bytes,19,opt,name=renew_claim,json=renewClaim,proto3,oneof"`
-}
-
 type Request_AwaitFreeze struct {
 	AwaitFreeze *MergeIntent `protobuf:"bytes,20,opt,name=await_freeze,json=awaitFreeze,proto3,oneof"`
 }
@@ -1047,8 +1047,8 @@ type Request_AwaitChecksum struct {
 	AwaitChecksum *ChecksumCommand `protobuf:"bytes,21,opt,name=await_checksum,json=awaitChecksum,proto3,oneof"`
 }
 
-type Request_HandOverClaims struct {
-	HandOverClaims *HandOverClaimsRequest `protobuf:"bytes,30,opt,name=hand_over_claims,json=handOverClaims,proto3,oneof"`
+type Request_OfferLeadership struct {
+	OfferLeadership *OfferLeadershipRequest `protobuf:"bytes,30,opt,name=offer_leadership,json=offerLeadership,proto3,oneof"`
 }
 
 type Request_Describe struct {
@@ -1087,6 +1087,8 @@ func (*Request_ConditionalWrite) isRequest_Body() {}
 func (*Request_Decide) isRequest_Body() {}
 
 func (*Request_Resolve) isRequest_Body() {}
+
+func (*Request_RenewClaim) isRequest_Body() {}
 
 func (*Request_FinishClaim) isRequest_Body() {}
 
@@ -1134,13 +1136,11 @@ func (*Request_AwaitMoves) isRequest_Body() {}
 
 func (*Request_Claim) isRequest_Body() {}
 
-func (*Request_RenewClaim) isRequest_Body() {}
-
 func (*Request_AwaitFreeze) isRequest_Body() {}
 
 func (*Request_AwaitChecksum) isRequest_Body() {}
 
-func (*Request_HandOverClaims) isRequest_Body() {}
+func (*Request_OfferLeadership) isRequest_Body() {}
 
 func (*Request_Describe) isRequest_Body() {}
 
@@ -1159,6 +1159,7 @@ type LeaderAnnouncement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	ShardStart    []byte                 `protobuf:"bytes,2,opt,name=shard_start,json=shardStart,proto3" json:"shard_start,omitempty"`
+	ShardEnd      []byte                 `protobuf:"bytes,5,opt,name=shard_end,json=shardEnd,proto3" json:"shard_end,omitempty"`
 	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	NodeId        uint64                 `protobuf:"fixed64,4,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1209,6 +1210,13 @@ func (x *LeaderAnnouncement) GetShardStart() []byte {
 	return nil
 }
 
+func (x *LeaderAnnouncement) GetShardEnd() []byte {
+	if x != nil {
+		return x.ShardEnd
+	}
+	return nil
+}
+
 func (x *LeaderAnnouncement) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
@@ -1234,6 +1242,8 @@ type Response struct {
 	Decide           *DecideResponse           `protobuf:"bytes,4,opt,name=decide,proto3" json:"decide,omitempty"`
 	Progress         *ProgressResponse         `protobuf:"bytes,5,opt,name=progress,proto3" json:"progress,omitempty"`
 	Claim            *ClaimResponse            `protobuf:"bytes,6,opt,name=claim,proto3" json:"claim,omitempty"`
+	// For renew_claim: the claim holds no row at this leader.
+	IsClaimUnknown bool `protobuf:"varint,620,opt,name=is_claim_unknown,json=isClaimUnknown,proto3" json:"is_claim_unknown,omitempty"`
 	// The shard whose replicas compute the checksum, for start_checksum. Also set for await_moves.
 	Shard    *ShardDescriptor `protobuf:"bytes,7,opt,name=shard,proto3" json:"shard,omitempty"`
 	Checksum []byte           `protobuf:"bytes,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
@@ -1339,6 +1349,13 @@ func (x *Response) GetClaim() *ClaimResponse {
 		return x.Claim
 	}
 	return nil
+}
+
+func (x *Response) GetIsClaimUnknown() bool {
+	if x != nil {
+		return x.IsClaimUnknown
+	}
+	return false
 }
 
 func (x *Response) GetShard() *ShardDescriptor {
@@ -2948,8 +2965,11 @@ func (x *NotifiedRow) GetPartialProgressTimestamp() uint64 {
 }
 
 type RenewClaimRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClaimId       uint64                 `protobuf:"fixed64,1,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ClaimId  uint64                 `protobuf:"fixed64,1,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
+	Observer string                 `protobuf:"bytes,2,opt,name=observer,proto3" json:"observer,omitempty"`
+	// After a response with is_claim_unknown, the shard's rows of the claim, with their claimed timestamps.
+	Rows          []*NotifiedRow `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2989,6 +3009,20 @@ func (x *RenewClaimRequest) GetClaimId() uint64 {
 		return x.ClaimId
 	}
 	return 0
+}
+
+func (x *RenewClaimRequest) GetObserver() string {
+	if x != nil {
+		return x.Observer
+	}
+	return ""
+}
+
+func (x *RenewClaimRequest) GetRows() []*NotifiedRow {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
 }
 
 type FinishClaimRequest struct {
@@ -3501,34 +3535,32 @@ func (x *SalvageRequest) GetObserverRemovals() []*RemoveObserverCommand {
 	return nil
 }
 
-// HandOverClaimsRequest precedes a transfer of leadership to the addressed store,
+// OfferLeadershipRequest precedes a transfer of leadership to the addressed store,
 // which fails it to refuse the leadership.
-type HandOverClaimsRequest struct {
+type OfferLeadershipRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first row of the shard.
 	ShardStart []byte `protobuf:"bytes,40,opt,name=shard_start,json=shardStart,proto3" json:"shard_start,omitempty"`
-	// The running claims, with their rows as they were claimed.
-	Claims []*FinishClaimRequest `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
 	// The entry that the addressed store must have applied. Until then it fails with OVERLOADED.
 	CommitIndex   uint64 `protobuf:"varint,41,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *HandOverClaimsRequest) Reset() {
-	*x = HandOverClaimsRequest{}
+func (x *OfferLeadershipRequest) Reset() {
+	*x = OfferLeadershipRequest{}
 	mi := &file_cutwater_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *HandOverClaimsRequest) String() string {
+func (x *OfferLeadershipRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*HandOverClaimsRequest) ProtoMessage() {}
+func (*OfferLeadershipRequest) ProtoMessage() {}
 
-func (x *HandOverClaimsRequest) ProtoReflect() protoreflect.Message {
+func (x *OfferLeadershipRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_cutwater_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -3540,26 +3572,19 @@ func (x *HandOverClaimsRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use HandOverClaimsRequest.ProtoReflect.Descriptor instead.
-func (*HandOverClaimsRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use OfferLeadershipRequest.ProtoReflect.Descriptor instead.
+func (*OfferLeadershipRequest) Descriptor() ([]byte, []int) {
 	return file_cutwater_store_proto_rawDescGZIP(), []int{30}
 }
 
-func (x *HandOverClaimsRequest) GetShardStart() []byte {
+func (x *OfferLeadershipRequest) GetShardStart() []byte {
 	if x != nil {
 		return x.ShardStart
 	}
 	return nil
 }
 
-func (x *HandOverClaimsRequest) GetClaims() []*FinishClaimRequest {
-	if x != nil {
-		return x.Claims
-	}
-	return nil
-}
-
-func (x *HandOverClaimsRequest) GetCommitIndex() uint64 {
+func (x *OfferLeadershipRequest) GetCommitIndex() uint64 {
 	if x != nil {
 		return x.CommitIndex
 	}
@@ -4880,7 +4905,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\tresponses\x18\x01 \x03(\v2\x12.cutwater.ResponseR\tresponses\x126\n" +
 	"\x17history_start_timestamp\x18\x02 \x01(\x04R\x15historyStartTimestamp\x12\x1f\n" +
 	"\vtimeline_id\x18\r \x01(\fR\n" +
-	"timelineId\"\xa2\x12\n" +
+	"timelineId\"\xa4\x12\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -4890,7 +4915,9 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\bprewrite\x18\x05 \x01(\v2\x19.cutwater.PrewriteRequestH\x00R\bprewrite\x12P\n" +
 	"\x11conditional_write\x18_ \x01(\v2!.cutwater.ConditionalWriteRequestH\x00R\x10conditionalWrite\x121\n" +
 	"\x06decide\x18\x06 \x01(\v2\x17.cutwater.DecideRequestH\x00R\x06decide\x124\n" +
-	"\aresolve\x18\a \x01(\v2\x18.cutwater.ResolveRequestH\x00R\aresolve\x12A\n" +
+	"\aresolve\x18\a \x01(\v2\x18.cutwater.ResolveRequestH\x00R\aresolve\x12>\n" +
+	"\vrenew_claim\x18\x13 \x01(\v2\x1b.cutwater.RenewClaimRequestH\x00R\n" +
+	"renewClaim\x12A\n" +
 	"\ffinish_claim\x18\b \x01(\v2\x1c.cutwater.FinishClaimRequestH\x00R\vfinishClaim\x127\n" +
 	"\bprogress\x18\t \x01(\v2\x19.cutwater.ProgressRequestH\x00R\bprogress\x124\n" +
 	"\aobserve\x18\n" +
@@ -4917,12 +4944,10 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x06sample\x18d \x01(\v2\x17.cutwater.SampleRequestH\x00R\x06sample\x12>\n" +
 	"\vawait_moves\x18x \x01(\v2\x1b.cutwater.AwaitMovesRequestH\x00R\n" +
 	"awaitMoves\x12.\n" +
-	"\x05claim\x18\x12 \x01(\v2\x16.cutwater.ClaimRequestH\x00R\x05claim\x12>\n" +
-	"\vrenew_claim\x18\x13 \x01(\v2\x1b.cutwater.RenewClaimRequestH\x00R\n" +
-	"renewClaim\x12:\n" +
+	"\x05claim\x18\x12 \x01(\v2\x16.cutwater.ClaimRequestH\x00R\x05claim\x12:\n" +
 	"\fawait_freeze\x18\x14 \x01(\v2\x15.cutwater.MergeIntentH\x00R\vawaitFreeze\x12B\n" +
-	"\x0eawait_checksum\x18\x15 \x01(\v2\x19.cutwater.ChecksumCommandH\x00R\rawaitChecksum\x12K\n" +
-	"\x10hand_over_claims\x18\x1e \x01(\v2\x1f.cutwater.HandOverClaimsRequestH\x00R\x0ehandOverClaims\x127\n" +
+	"\x0eawait_checksum\x18\x15 \x01(\v2\x19.cutwater.ChecksumCommandH\x00R\rawaitChecksum\x12M\n" +
+	"\x10offer_leadership\x18\x1e \x01(\v2 .cutwater.OfferLeadershipRequestH\x00R\x0fofferLeadership\x127\n" +
 	"\bdescribe\x182 \x01(\v2\x19.cutwater.DescribeRequestH\x00R\bdescribe\x12:\n" +
 	"\n" +
 	"commit_log\x183 \x01(\v2\x19.cutwater.ShardDescriptorH\x00R\tcommitLog\x124\n" +
@@ -4930,13 +4955,14 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\fstage_import\x18\xf5\x03 \x01(\v2\x16.cutwater.StagedImportH\x00R\vstageImport\x12E\n" +
 	"\x0fread_checkpoint\x18\xf6\x03 \x01(\v2\x19.cutwater.ShardDescriptorH\x00R\x0ereadCheckpoint\x12(\n" +
 	"\x0efetch_response\x18\x82\x01 \x01(\x06H\x00R\rfetchResponseB\x06\n" +
-	"\x04body\"}\n" +
+	"\x04body\"\x9a\x01\n" +
 	"\x12LeaderAnnouncement\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1f\n" +
 	"\vshard_start\x18\x02 \x01(\fR\n" +
-	"shardStart\x12\x12\n" +
+	"shardStart\x12\x1b\n" +
+	"\tshard_end\x18\x05 \x01(\fR\bshardEnd\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x17\n" +
-	"\anode_id\x18\x04 \x01(\x06R\x06nodeId\"\xc3\b\n" +
+	"\anode_id\x18\x04 \x01(\x06R\x06nodeId\"\xee\b\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12A\n" +
 	"\fannouncement\x18\xe2\x04 \x01(\v2\x1c.cutwater.LeaderAnnouncementR\fannouncement\x12+\n" +
@@ -4945,7 +4971,8 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x11conditional_write\x18_ \x01(\v2\".cutwater.ConditionalWriteResponseR\x10conditionalWrite\x120\n" +
 	"\x06decide\x18\x04 \x01(\v2\x18.cutwater.DecideResponseR\x06decide\x126\n" +
 	"\bprogress\x18\x05 \x01(\v2\x1a.cutwater.ProgressResponseR\bprogress\x12-\n" +
-	"\x05claim\x18\x06 \x01(\v2\x17.cutwater.ClaimResponseR\x05claim\x12/\n" +
+	"\x05claim\x18\x06 \x01(\v2\x17.cutwater.ClaimResponseR\x05claim\x12)\n" +
+	"\x10is_claim_unknown\x18\xec\x04 \x01(\bR\x0eisClaimUnknown\x12/\n" +
 	"\x05shard\x18\a \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12\x1a\n" +
 	"\bchecksum\x18\b \x01(\fR\bchecksum\x12%\n" +
 	"\x0echecksum_index\x18\t \x01(\x04R\rchecksumIndex\x123\n" +
@@ -5125,9 +5152,11 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\n" +
 	"is_waiting\x18\x04 \x01(\bR\tisWaiting\x12$\n" +
 	"\x05cells\x18\x05 \x03(\v2\x0e.cutwater.CellR\x05cells\x12<\n" +
-	"\x1apartial_progress_timestamp\x18\x06 \x01(\x04R\x18partialProgressTimestamp\".\n" +
+	"\x1apartial_progress_timestamp\x18\x06 \x01(\x04R\x18partialProgressTimestamp\"u\n" +
 	"\x11RenewClaimRequest\x12\x19\n" +
-	"\bclaim_id\x18\x01 \x01(\x06R\aclaimId\"v\n" +
+	"\bclaim_id\x18\x01 \x01(\x06R\aclaimId\x12\x1a\n" +
+	"\bobserver\x18\x02 \x01(\tR\bobserver\x12)\n" +
+	"\x04rows\x18\x03 \x03(\v2\x15.cutwater.NotifiedRowR\x04rows\"v\n" +
 	"\x12FinishClaimRequest\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\x06R\aclaimId\x12)\n" +
@@ -5181,11 +5210,10 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\n" +
 	"safe_point\x18\x04 \x01(\x04R\tsafePoint\x12\x14\n" +
 	"\x05fence\x18\x05 \x01(\x04R\x05fence\x12L\n" +
-	"\x11observer_removals\x18\x14 \x03(\v2\x1f.cutwater.RemoveObserverCommandR\x10observerRemovals\"\x91\x01\n" +
-	"\x15HandOverClaimsRequest\x12\x1f\n" +
+	"\x11observer_removals\x18\x14 \x03(\v2\x1f.cutwater.RemoveObserverCommandR\x10observerRemovals\"\\\n" +
+	"\x16OfferLeadershipRequest\x12\x1f\n" +
 	"\vshard_start\x18( \x01(\fR\n" +
-	"shardStart\x124\n" +
-	"\x06claims\x18\x01 \x03(\v2\x1c.cutwater.FinishClaimRequestR\x06claims\x12!\n" +
+	"shardStart\x12!\n" +
 	"\fcommit_index\x18) \x01(\x04R\vcommitIndex\"\xbc\x02\n" +
 	"\x11AwaitRetryRequest\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\fR\x06column\x122\n" +
@@ -5343,7 +5371,7 @@ var file_cutwater_store_proto_goTypes = []any{
 	(*StoreDescription)(nil),              // 32: cutwater.StoreDescription
 	(*ReplicaDescription)(nil),            // 33: cutwater.ReplicaDescription
 	(*SalvageRequest)(nil),                // 34: cutwater.SalvageRequest
-	(*HandOverClaimsRequest)(nil),         // 35: cutwater.HandOverClaimsRequest
+	(*OfferLeadershipRequest)(nil),        // 35: cutwater.OfferLeadershipRequest
 	(*AwaitRetryRequest)(nil),             // 36: cutwater.AwaitRetryRequest
 	(*ProgressRequest)(nil),               // 37: cutwater.ProgressRequest
 	(*ProgressResponse)(nil),              // 38: cutwater.ProgressResponse
@@ -5395,33 +5423,33 @@ var file_cutwater_store_proto_depIdxs = []int32{
 	20,  // 4: cutwater.Request.conditional_write:type_name -> cutwater.ConditionalWriteRequest
 	22,  // 5: cutwater.Request.decide:type_name -> cutwater.DecideRequest
 	24,  // 6: cutwater.Request.resolve:type_name -> cutwater.ResolveRequest
-	29,  // 7: cutwater.Request.finish_claim:type_name -> cutwater.FinishClaimRequest
-	37,  // 8: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
-	56,  // 9: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
-	57,  // 10: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
-	45,  // 11: cutwater.Request.split:type_name -> cutwater.SplitRequest
-	46,  // 12: cutwater.Request.merge:type_name -> cutwater.MergeRequest
-	58,  // 13: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
-	47,  // 14: cutwater.Request.move:type_name -> cutwater.MoveRequest
-	49,  // 15: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
-	59,  // 16: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
-	36,  // 17: cutwater.Request.await_retry:type_name -> cutwater.AwaitRetryRequest
-	60,  // 18: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
-	39,  // 19: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
-	51,  // 20: cutwater.Request.backup:type_name -> cutwater.BackupRequest
-	53,  // 21: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
-	61,  // 22: cutwater.Request.restore:type_name -> cutwater.RestoreState
-	62,  // 23: cutwater.Request.import:type_name -> cutwater.ImportCommand
-	10,  // 24: cutwater.Request.read_candidates:type_name -> cutwater.CandidatesRequest
-	63,  // 25: cutwater.Request.bulk_scan:type_name -> cutwater.BulkScanRequest
-	64,  // 26: cutwater.Request.cut_range:type_name -> cutwater.CutRangeRequest
-	43,  // 27: cutwater.Request.sample:type_name -> cutwater.SampleRequest
-	48,  // 28: cutwater.Request.await_moves:type_name -> cutwater.AwaitMovesRequest
-	25,  // 29: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
-	28,  // 30: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
+	28,  // 7: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
+	29,  // 8: cutwater.Request.finish_claim:type_name -> cutwater.FinishClaimRequest
+	37,  // 9: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
+	56,  // 10: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
+	57,  // 11: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
+	45,  // 12: cutwater.Request.split:type_name -> cutwater.SplitRequest
+	46,  // 13: cutwater.Request.merge:type_name -> cutwater.MergeRequest
+	58,  // 14: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
+	47,  // 15: cutwater.Request.move:type_name -> cutwater.MoveRequest
+	49,  // 16: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
+	59,  // 17: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
+	36,  // 18: cutwater.Request.await_retry:type_name -> cutwater.AwaitRetryRequest
+	60,  // 19: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
+	39,  // 20: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
+	51,  // 21: cutwater.Request.backup:type_name -> cutwater.BackupRequest
+	53,  // 22: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
+	61,  // 23: cutwater.Request.restore:type_name -> cutwater.RestoreState
+	62,  // 24: cutwater.Request.import:type_name -> cutwater.ImportCommand
+	10,  // 25: cutwater.Request.read_candidates:type_name -> cutwater.CandidatesRequest
+	63,  // 26: cutwater.Request.bulk_scan:type_name -> cutwater.BulkScanRequest
+	64,  // 27: cutwater.Request.cut_range:type_name -> cutwater.CutRangeRequest
+	43,  // 28: cutwater.Request.sample:type_name -> cutwater.SampleRequest
+	48,  // 29: cutwater.Request.await_moves:type_name -> cutwater.AwaitMovesRequest
+	25,  // 30: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
 	65,  // 31: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
 	59,  // 32: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
-	35,  // 33: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
+	35,  // 33: cutwater.Request.offer_leadership:type_name -> cutwater.OfferLeadershipRequest
 	30,  // 34: cutwater.Request.describe:type_name -> cutwater.DescribeRequest
 	66,  // 35: cutwater.Request.commit_log:type_name -> cutwater.ShardDescriptor
 	34,  // 36: cutwater.Request.salvage:type_name -> cutwater.SalvageRequest
@@ -5461,18 +5489,18 @@ var file_cutwater_store_proto_depIdxs = []int32{
 	3,   // 70: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
 	27,  // 71: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
 	15,  // 72: cutwater.NotifiedRow.cells:type_name -> cutwater.Cell
-	27,  // 73: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
-	31,  // 74: cutwater.DescribeRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	72,  // 75: cutwater.StoreDescription.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	33,  // 76: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
-	55,  // 77: cutwater.StoreDescription.tombstones:type_name -> cutwater.StoreDescription.TombstonesEntry
-	31,  // 78: cutwater.StoreDescription.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	73,  // 79: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
-	66,  // 80: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
-	66,  // 81: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
-	56,  // 82: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
-	60,  // 83: cutwater.SalvageRequest.observer_removals:type_name -> cutwater.RemoveObserverCommand
-	29,  // 84: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
+	27,  // 73: cutwater.RenewClaimRequest.rows:type_name -> cutwater.NotifiedRow
+	27,  // 74: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
+	31,  // 75: cutwater.DescribeRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	72,  // 76: cutwater.StoreDescription.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	33,  // 77: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
+	55,  // 78: cutwater.StoreDescription.tombstones:type_name -> cutwater.StoreDescription.TombstonesEntry
+	31,  // 79: cutwater.StoreDescription.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	73,  // 80: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
+	66,  // 81: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
+	66,  // 82: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
+	56,  // 83: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
+	60,  // 84: cutwater.SalvageRequest.observer_removals:type_name -> cutwater.RemoveObserverCommand
 	42,  // 85: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
 	4,   // 86: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
 	41,  // 87: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
@@ -5512,6 +5540,7 @@ func file_cutwater_store_proto_init() {
 		(*Request_ConditionalWrite)(nil),
 		(*Request_Decide)(nil),
 		(*Request_Resolve)(nil),
+		(*Request_RenewClaim)(nil),
 		(*Request_FinishClaim)(nil),
 		(*Request_Progress)(nil),
 		(*Request_Observe)(nil),
@@ -5535,10 +5564,9 @@ func file_cutwater_store_proto_init() {
 		(*Request_Sample)(nil),
 		(*Request_AwaitMoves)(nil),
 		(*Request_Claim)(nil),
-		(*Request_RenewClaim)(nil),
 		(*Request_AwaitFreeze)(nil),
 		(*Request_AwaitChecksum)(nil),
-		(*Request_HandOverClaims)(nil),
+		(*Request_OfferLeadership)(nil),
 		(*Request_Describe)(nil),
 		(*Request_CommitLog)(nil),
 		(*Request_Salvage)(nil),

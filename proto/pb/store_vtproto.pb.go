@@ -158,6 +158,15 @@ func (m *Request_Resolve) CloneVT() isRequest_Body {
 	return r
 }
 
+func (m *Request_RenewClaim) CloneVT() isRequest_Body {
+	if m == nil {
+		return (*Request_RenewClaim)(nil)
+	}
+	r := new(Request_RenewClaim)
+	r.RenewClaim = m.RenewClaim.CloneVT()
+	return r
+}
+
 func (m *Request_FinishClaim) CloneVT() isRequest_Body {
 	if m == nil {
 		return (*Request_FinishClaim)(nil)
@@ -365,15 +374,6 @@ func (m *Request_Claim) CloneVT() isRequest_Body {
 	return r
 }
 
-func (m *Request_RenewClaim) CloneVT() isRequest_Body {
-	if m == nil {
-		return (*Request_RenewClaim)(nil)
-	}
-	r := new(Request_RenewClaim)
-	r.RenewClaim = m.RenewClaim.CloneVT()
-	return r
-}
-
 func (m *Request_AwaitFreeze) CloneVT() isRequest_Body {
 	if m == nil {
 		return (*Request_AwaitFreeze)(nil)
@@ -392,12 +392,12 @@ func (m *Request_AwaitChecksum) CloneVT() isRequest_Body {
 	return r
 }
 
-func (m *Request_HandOverClaims) CloneVT() isRequest_Body {
+func (m *Request_OfferLeadership) CloneVT() isRequest_Body {
 	if m == nil {
-		return (*Request_HandOverClaims)(nil)
+		return (*Request_OfferLeadership)(nil)
 	}
-	r := new(Request_HandOverClaims)
-	r.HandOverClaims = m.HandOverClaims.CloneVT()
+	r := new(Request_OfferLeadership)
+	r.OfferLeadership = m.OfferLeadership.CloneVT()
 	return r
 }
 
@@ -468,6 +468,11 @@ func (m *LeaderAnnouncement) CloneVT() *LeaderAnnouncement {
 		copy(tmpBytes, rhs)
 		r.ShardStart = tmpBytes
 	}
+	if rhs := m.ShardEnd; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ShardEnd = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -492,6 +497,7 @@ func (m *Response) CloneVT() *Response {
 	r.Decide = m.Decide.CloneVT()
 	r.Progress = m.Progress.CloneVT()
 	r.Claim = m.Claim.CloneVT()
+	r.IsClaimUnknown = m.IsClaimUnknown
 	r.Shard = m.Shard.CloneVT()
 	r.ChecksumIndex = m.ChecksumIndex
 	r.Inspect = m.Inspect.CloneVT()
@@ -1051,6 +1057,14 @@ func (m *RenewClaimRequest) CloneVT() *RenewClaimRequest {
 	}
 	r := new(RenewClaimRequest)
 	r.ClaimId = m.ClaimId
+	r.Observer = m.Observer
+	if rhs := m.Rows; rhs != nil {
+		tmpContainer := make([]*NotifiedRow, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Rows = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1236,23 +1250,16 @@ func (m *SalvageRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *HandOverClaimsRequest) CloneVT() *HandOverClaimsRequest {
+func (m *OfferLeadershipRequest) CloneVT() *OfferLeadershipRequest {
 	if m == nil {
-		return (*HandOverClaimsRequest)(nil)
+		return (*OfferLeadershipRequest)(nil)
 	}
-	r := new(HandOverClaimsRequest)
+	r := new(OfferLeadershipRequest)
 	r.CommitIndex = m.CommitIndex
 	if rhs := m.ShardStart; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.ShardStart = tmpBytes
-	}
-	if rhs := m.Claims; rhs != nil {
-		tmpContainer := make([]*FinishClaimRequest, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Claims = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1261,7 +1268,7 @@ func (m *HandOverClaimsRequest) CloneVT() *HandOverClaimsRequest {
 	return r
 }
 
-func (m *HandOverClaimsRequest) CloneMessageVT() proto.Message {
+func (m *OfferLeadershipRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -2307,8 +2314,8 @@ func (this *Request_AwaitChecksum) EqualVT(thatIface isRequest_Body) bool {
 	return true
 }
 
-func (this *Request_HandOverClaims) EqualVT(thatIface isRequest_Body) bool {
-	that, ok := thatIface.(*Request_HandOverClaims)
+func (this *Request_OfferLeadership) EqualVT(thatIface isRequest_Body) bool {
+	that, ok := thatIface.(*Request_OfferLeadership)
 	if !ok {
 		return false
 	}
@@ -2318,12 +2325,12 @@ func (this *Request_HandOverClaims) EqualVT(thatIface isRequest_Body) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.HandOverClaims, that.HandOverClaims; p != q {
+	if p, q := this.OfferLeadership, that.OfferLeadership; p != q {
 		if p == nil {
-			p = &HandOverClaimsRequest{}
+			p = &OfferLeadershipRequest{}
 		}
 		if q == nil {
-			q = &HandOverClaimsRequest{}
+			q = &OfferLeadershipRequest{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2817,6 +2824,9 @@ func (this *LeaderAnnouncement) EqualVT(that *LeaderAnnouncement) bool {
 	if this.NodeId != that.NodeId {
 		return false
 	}
+	if string(this.ShardEnd) != string(that.ShardEnd) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2894,6 +2904,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if !this.Announcement.EqualVT(that.Announcement) {
+		return false
+	}
+	if this.IsClaimUnknown != that.IsClaimUnknown {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3614,6 +3627,26 @@ func (this *RenewClaimRequest) EqualVT(that *RenewClaimRequest) bool {
 	if this.ClaimId != that.ClaimId {
 		return false
 	}
+	if this.Observer != that.Observer {
+		return false
+	}
+	if len(this.Rows) != len(that.Rows) {
+		return false
+	}
+	for i, vx := range this.Rows {
+		vy := that.Rows[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &NotifiedRow{}
+			}
+			if q == nil {
+				q = &NotifiedRow{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3921,28 +3954,11 @@ func (this *SalvageRequest) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *HandOverClaimsRequest) EqualVT(that *HandOverClaimsRequest) bool {
+func (this *OfferLeadershipRequest) EqualVT(that *OfferLeadershipRequest) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
 		return false
-	}
-	if len(this.Claims) != len(that.Claims) {
-		return false
-	}
-	for i, vx := range this.Claims {
-		vy := that.Claims[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &FinishClaimRequest{}
-			}
-			if q == nil {
-				q = &FinishClaimRequest{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
 	}
 	if string(this.ShardStart) != string(that.ShardStart) {
 		return false
@@ -3953,8 +3969,8 @@ func (this *HandOverClaimsRequest) EqualVT(that *HandOverClaimsRequest) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *HandOverClaimsRequest) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*HandOverClaimsRequest)
+func (this *OfferLeadershipRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*OfferLeadershipRequest)
 	if !ok {
 		return false
 	}
@@ -5113,15 +5129,15 @@ func (m *Request_AwaitChecksum) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Request_HandOverClaims) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Request_OfferLeadership) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Request_HandOverClaims) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Request_OfferLeadership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.HandOverClaims != nil {
-		size, err := m.HandOverClaims.MarshalToSizedBufferVT(dAtA[:i])
+	if m.OfferLeadership != nil {
+		size, err := m.OfferLeadership.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -5557,6 +5573,13 @@ func (m *LeaderAnnouncement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ShardEnd) > 0 {
+		i -= len(m.ShardEnd)
+		copy(dAtA[i:], m.ShardEnd)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ShardEnd)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.NodeId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NodeId))
@@ -5612,6 +5635,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsClaimUnknown {
+		i--
+		if m.IsClaimUnknown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Announcement != nil {
 		size, err := m.Announcement.MarshalToSizedBufferVT(dAtA[:i])
@@ -7222,6 +7257,25 @@ func (m *RenewClaimRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Rows) > 0 {
+		for iNdEx := len(m.Rows) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Rows[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
+	if len(m.Observer) > 0 {
+		i -= len(m.Observer)
+		copy(dAtA[i:], m.Observer)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Observer)))
+		i--
+		dAtA[i] = 0x12
+	}
 	if m.ClaimId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClaimId))
@@ -7751,7 +7805,7 @@ func (m *SalvageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *HandOverClaimsRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *OfferLeadershipRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -7764,12 +7818,12 @@ func (m *HandOverClaimsRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *HandOverClaimsRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *OfferLeadershipRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *HandOverClaimsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *OfferLeadershipRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -7796,18 +7850,6 @@ func (m *HandOverClaimsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
-	}
-	if len(m.Claims) > 0 {
-		for iNdEx := len(m.Claims) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Claims[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0xa
-		}
 	}
 	return len(dAtA) - i, nil
 }
@@ -9267,14 +9309,14 @@ func (m *Request_AwaitChecksum) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Request_HandOverClaims) SizeVT() (n int) {
+func (m *Request_OfferLeadership) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.HandOverClaims != nil {
-		l = m.HandOverClaims.SizeVT()
+	if m.OfferLeadership != nil {
+		l = m.OfferLeadership.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -9523,6 +9565,10 @@ func (m *LeaderAnnouncement) SizeVT() (n int) {
 	if m.NodeId != 0 {
 		n += 9
 	}
+	l = len(m.ShardEnd)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9613,6 +9659,9 @@ func (m *Response) SizeVT() (n int) {
 	if m.Announcement != nil {
 		l = m.Announcement.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsClaimUnknown {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10161,6 +10210,16 @@ func (m *RenewClaimRequest) SizeVT() (n int) {
 	if m.ClaimId != 0 {
 		n += 9
 	}
+	l = len(m.Observer)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Rows) > 0 {
+		for _, e := range m.Rows {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10358,18 +10417,12 @@ func (m *SalvageRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *HandOverClaimsRequest) SizeVT() (n int) {
+func (m *OfferLeadershipRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if len(m.Claims) > 0 {
-		for _, e := range m.Claims {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	l = len(m.ShardStart)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -11993,7 +12046,7 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HandOverClaims", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OfferLeadership", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -12020,16 +12073,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Request_HandOverClaims); ok {
-				if err := oneof.HandOverClaims.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Request_OfferLeadership); ok {
+				if err := oneof.OfferLeadership.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &HandOverClaimsRequest{}
+				v := &OfferLeadershipRequest{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Request_HandOverClaims{HandOverClaims: v}
+				m.Body = &Request_OfferLeadership{OfferLeadership: v}
 			}
 			iNdEx = postIndex
 		case 31:
@@ -12934,6 +12987,40 @@ func (m *LeaderAnnouncement) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardEnd", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ShardEnd = append(m.ShardEnd[:0], dAtA[iNdEx:postIndex]...)
+			if m.ShardEnd == nil {
+				m.ShardEnd = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13679,6 +13766,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 620:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClaimUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsClaimUnknown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17138,6 +17245,72 @@ func (m *RenewClaimRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClaimId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Observer", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Observer = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rows", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Rows = append(m.Rows, &NotifiedRow{})
+			if err := m.Rows[len(m.Rows)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18418,7 +18591,7 @@ func (m *SalvageRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *HandOverClaimsRequest) UnmarshalVT(dAtA []byte) error {
+func (m *OfferLeadershipRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -18441,46 +18614,12 @@ func (m *HandOverClaimsRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: HandOverClaimsRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: OfferLeadershipRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: HandOverClaimsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: OfferLeadershipRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Claims", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Claims = append(m.Claims, &FinishClaimRequest{})
-			if err := m.Claims[len(m.Claims)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ShardStart", wireType)
@@ -22427,7 +22566,7 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HandOverClaims", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OfferLeadership", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -22454,16 +22593,16 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Request_HandOverClaims); ok {
-				if err := oneof.HandOverClaims.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Request_OfferLeadership); ok {
+				if err := oneof.OfferLeadership.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &HandOverClaimsRequest{}
+				v := &OfferLeadershipRequest{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Request_HandOverClaims{HandOverClaims: v}
+				m.Body = &Request_OfferLeadership{OfferLeadership: v}
 			}
 			iNdEx = postIndex
 		case 31:
@@ -23365,6 +23504,37 @@ func (m *LeaderAnnouncement) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.NodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardEnd", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ShardEnd = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24107,6 +24277,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 620:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClaimUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsClaimUnknown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27534,6 +27724,76 @@ func (m *RenewClaimRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ClaimId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Observer", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Observer = stringValue
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rows", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Rows = append(m.Rows, &NotifiedRow{})
+			if err := m.Rows[len(m.Rows)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -28818,7 +29078,7 @@ func (m *SalvageRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *HandOverClaimsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *OfferLeadershipRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -28841,46 +29101,12 @@ func (m *HandOverClaimsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: HandOverClaimsRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: OfferLeadershipRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: HandOverClaimsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: OfferLeadershipRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Claims", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Claims = append(m.Claims, &FinishClaimRequest{})
-			if err := m.Claims[len(m.Claims)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ShardStart", wireType)

@@ -115,52 +115,21 @@ func TestAbandonedClaimExpires(t *testing.T) {
 }
 
 // No commit follows the change of leader, so only that change can wake the
-// workers. A claim under the old leader must not hold the rows either.
+// workers. A claim that is no longer renewed must not hold the rows either.
 func TestNotifiedRowsAreOfferedAfterLeaderChange(t *testing.T) {
 	t.Parallel()
 	forEachLeaderChange(t, func(t *testing.T, f *fixture, changeLeader func()) {
 		f.subscribe()
 		f.setCells("x", "t:m", "t:n", "t:p")
 		f.waitForAllStable()
-		require.Len(t, f.claimRows(10).Rows, 3)
+		abandoned := f.claimRows(10)
+		require.Len(t, abandoned.Rows, 3)
+		abandoned.Finish()
 		changeLeader()
 		f.startWorker(f.client, newRunCounter())
 		f.waitForObserver(newRunCounter())
 		require.Equal(t, []int64{1, 1, 1}, []int64{f.getSum("runs:m"), f.getSum("runs:n"), f.getSum("runs:p")})
 	})
-}
-
-// A new leader that offered the rows of a running claim would start a second run of
-// them, and one of the two transactions would abort.
-func TestRunningClaimSurvivesPlannedLeaderChange(t *testing.T) {
-	t.Parallel()
-	for name, test := range map[string]struct {
-		replicaCount int
-		changeLeader func(*fixture)
-	}{
-		"split":    {3, func(f *fixture) { f.splitAt(fmt.Sprint("t:l", f.allocateTimestamp())) }},
-		"transfer": {3, func(f *fixture) { f.rotateLeader("t:m") }},
-		"move":     {1, func(f *fixture) { f.moveOnlyReplica("t:m") }},
-	} {
-		t.Run(name, func(t *testing.T) {
-			clustertest.RunInVirtualTime(t, func(t *testing.T) {
-				f := startFixture(t, clustertest.Options{StoreCount: 3, ReplicaCount: test.replicaCount})
-				f.subscribe()
-				// A queue that forgets the claim always offers row m first. One that keeps it
-				// does so only if a stall lets the claim expire during the change.
-				f.waitUntil("the new leader skips the claimed row", func() bool {
-					f.setCells("x", "t:m")
-					running := f.claimRows(10)
-					committed := f.setCells("x", "t:n")
-					test.changeLeader(f)
-					next := f.claimRows(1)
-					f.reportResult(running, workerclient.RowResult{Row: "m", ProcessedThrough: committed})
-					f.reportResult(next, workerclient.RowResult{Row: "n", ProcessedThrough: committed})
-					return next.Rows[0].Row == "n"
-				})
-			})
-		})
-	}
 }
 
 // Cleared notifications that stayed in the engine would be loaded by every leader.

@@ -29,6 +29,20 @@ func (r *route) getAnnouncement() *announcement {
 	return nil
 }
 
+// WatchAnnouncements calls notify, which must not block, for each announcement until the call of stop.
+// The route of a cached shard names the new leader by then.
+func (r *Router) WatchAnnouncements(notify func(*pb.LeaderAnnouncement)) (stop func()) {
+	r.announcementWatchers.Store(&notify, nil)
+	return func() { r.announcementWatchers.Delete(&notify) }
+}
+
+func (r *Router) receiveAnnouncement(message *pb.LeaderAnnouncement) {
+	r.learnAnnouncement(message)
+	for notify := range r.announcementWatchers.Range {
+		(*notify.(*func(*pb.LeaderAnnouncement)))(message)
+	}
+}
+
 func (r *Router) learnAnnouncement(message *pb.LeaderAnnouncement) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -51,10 +51,11 @@ func (r *Router) CheckSenderHistory(historyStart uint64, request *pb.Request) *p
 		"the sender knows history start %d, but the coordinators have told the store only of %d; after a rollback of the cluster, restart the sender", historyStart, known)
 }
 
-// isReplicaRequest reports whether request is for one store and uses no snapshot, so that no history affects its result.
+// isReplicaRequest reports whether request uses no snapshot, so that no history affects its result.
 func isReplicaRequest(request *pb.Request) bool {
 	switch request.Body.(type) {
-	case *pb.Request_AwaitChecksum, *pb.Request_AwaitFreeze, *pb.Request_ReadCheckpoint, *pb.Request_StageImport, *pb.Request_HandOverClaims, *pb.Request_RenewClaim:
+	case *pb.Request_AwaitChecksum, *pb.Request_AwaitFreeze, *pb.Request_ReadCheckpoint, *pb.Request_StageImport,
+		*pb.Request_OfferLeadership, *pb.Request_RenewClaim:
 		return true
 	default:
 		return false

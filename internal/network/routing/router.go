@@ -61,6 +61,8 @@ type Router struct {
 	// recoversFromRollback is set by EnableRollbackRecovery.
 	recoversFromRollback  bool
 	timelineConfirmations singleflight.Group
+	// announcementWatchers is a set of *func(*pb.LeaderAnnouncement).
+	announcementWatchers sync.Map
 
 	mutex  sync.RWMutex
 	shards shardmap.Map[*route]

@@ -189,7 +189,7 @@ func (c *storeClient) runStream(stream *storeStream) error {
 		for index, e := range answered {
 			switch response := batch.Responses[index]; {
 			case response.Announcement != nil:
-				c.router.learnAnnouncement(response.Announcement)
+				c.router.receiveAnnouncement(response.Announcement)
 			case e == nil:
 			case response.HeldResponseId != 0:
 				go c.fetchResponse(response.HeldResponseId, e)

@@ -75,6 +75,9 @@ const (
 	DisconnectedLockTTL = 2 * RenewalInterval
 	// ClaimTTL is how long a claim lives after its last renewal.
 	ClaimTTL = 4 * RenewalInterval
+	// ClaimGracePeriod is how long a new leader withholds the rows that it has inherited. A worker needs
+	// the leader's announcement and two round trips to restore its claim on them.
+	ClaimGracePeriod = 200 * time.Millisecond
 	// PinTTL is how long a snapshot pin lives after its last renewal.
 	PinTTL = 10 * time.Second
 )

@@ -62,7 +62,8 @@ func (c *Client) RequestAssignment(ctx context.Context, report WorkerReport) (st
 		return nil, 0, err
 	}
 	c.router.UpdateDirectory(response.Directory)
-	if response.IsWarm {
+	// An active worker needs the announcements of all stores to restore its claims.
+	if response.IsWarm || len(response.StoreNodeIds) > 0 {
 		c.router.StartWarmUp()
 	}
 	for _, nodeID := range response.StoreNodeIds {

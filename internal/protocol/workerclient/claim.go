@@ -9,9 +9,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/network/routing"
-	"github.com/cutwater/cutwater/internal/network/rpc"
 	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
-	"github.com/cutwater/cutwater/internal/protocol/timing"
 	"github.com/cutwater/cutwater/internal/storage/patch"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -23,9 +21,9 @@ type NotifiedRow struct {
 }
 
 // Claim is a lease on some notified rows, renewed until Finish is called. It
-// only avoids redundant work: two claims can hold the same row.
+// only avoids redundant work: two claims can hold the same row. It outlasts a change of the rows' leader.
 type Claim struct {
-	// Rows is sorted.
+	// Rows is sorted, and must not be modified.
 	Rows []NotifiedRow
 	// RemainingRowCount counts the store's rows that did not fit in the claim.
 	RemainingRowCount int
@@ -76,9 +74,7 @@ func (c *Client) requestClaim(ctx context.Context, storeID StoreID, subscription
 	}
 	slices.SortFunc(claim.Rows, func(first, second NotifiedRow) int { return cmp.Compare(first.Row, second.Row) })
 	ctx, claim.stopRenewal = context.WithCancel(ctx)
-	go rpc.Repeat(ctx, timing.RenewalInterval, func() {
-		_, _ = c.router.CallStore(ctx, uint64(storeID), &pb.Request{Body: &pb.Request_RenewClaim{RenewClaim: &pb.RenewClaimRequest{ClaimId: claim.id}}})
-	})
+	claim.startRenewals(ctx)
 	return claim, nil
 }
 

@@ -30,7 +30,7 @@ func (d *Dispatcher) ClaimRows(c leader.Call, request *pb.ClaimRequest) *pb.Clai
 	}
 	defer func() { <-waiters.turn }()
 	for ctx.Err() == nil {
-		if response := d.takeBatch(c, request); response != nil {
+		if response := d.takeBatch(c, request, d.Leaders.ListLeaders()).GetResponse(); response != nil {
 			return response
 		}
 		select {
@@ -42,8 +42,8 @@ func (d *Dispatcher) ClaimRows(c leader.Call, request *pb.ClaimRequest) *pb.Clai
 	return nil
 }
 
-// takeBatch leases the rows that have waited longest, or returns nil if there are none.
-func (d *Dispatcher) takeBatch(c leader.Call, request *pb.ClaimRequest) *pb.ClaimResponse {
+// takeBatch leases the rows of leaders that have waited longest, if there are any.
+func (d *Dispatcher) takeBatch(c leader.Call, request *pb.ClaimRequest, leaders []*leader.Leader) *notification.Claim {
 	type source struct {
 		*leader.Leader
 		oldest time.Time
@@ -51,7 +51,7 @@ func (d *Dispatcher) takeBatch(c leader.Call, request *pb.ClaimRequest) *pb.Clai
 	var sources []source
 	claim := notification.NewClaim(rand.Uint64(), request.Observer, max(int(request.MaxRowCount), 1), time.Now())
 	claim.StreamDone = c.Context.Done()
-	for _, l := range d.Leaders.ListLeaders() {
+	for _, l := range leaders {
 		if replica.IsRestoring(l.Replica.GetState()) {
 			continue
 		}
@@ -68,12 +68,8 @@ func (d *Dispatcher) takeBatch(c leader.Call, request *pb.ClaimRequest) *pb.Clai
 		queues.TakeReady(claim, cmp.Or(request.Timestamp, math.MaxUint64))
 		l.UnlockIndexes()
 	}
-	response := claim.GetResponse()
-	if response != nil {
-		d.claims.Add(claim)
-		d.Events.Record(events.ClaimedRow, len(response.Rows))
-	}
-	return response
+	d.Events.Record(events.ClaimedRow, len(claim.GetResponse().GetRows()))
+	return claim
 }
 
 // FinishClaim deletes the notifications that a worker has processed, and no newer ones.
@@ -104,18 +100,9 @@ func (d *Dispatcher) FinishClaim(l *leader.Leader, c leader.Call, request *pb.Fi
 	return nil
 }
 
-// ExportClaims returns the running claims of l's shard, for the target of a leadership transfer.
-func (d *Dispatcher) ExportClaims(l *leader.Leader) []*pb.FinishClaimRequest {
-	claims := d.claims.ListLive(time.Now())
+// RenewClaim extends a claim on rows of l's shard, and reports whether l knows it.
+func RenewClaim(l *leader.Leader, c leader.Call, request *pb.RenewClaimRequest) (isKnown bool) {
 	queues := l.LockIndexes().Notifications
 	defer l.UnlockIndexes()
-	return queues.ExportClaims(claims)
+	return queues.RenewClaim(request, c.Context.Done(), time.Now())
 }
-
-// ImportClaims adds the claims of another store's ExportClaims.
-func (d *Dispatcher) ImportClaims(request *pb.HandOverClaimsRequest) {
-	d.claims.Import(request.Claims, time.Now())
-}
-
-// RenewClaim extends the lease of a claim.
-func (d *Dispatcher) RenewClaim(claimID uint64) { d.claims.Renew(claimID, time.Now()) }

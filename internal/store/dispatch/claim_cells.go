@@ -11,6 +11,7 @@ import (
 	"github.com/cutwater/cutwater/internal/network/rpc"
 	"github.com/cutwater/cutwater/internal/protocol/registration"
 	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
+	"github.com/cutwater/cutwater/internal/protocol/timing"
 	"github.com/cutwater/cutwater/internal/storage/patch"
 	"github.com/cutwater/cutwater/internal/store/events"
 	"github.com/cutwater/cutwater/internal/store/leader"
@@ -34,27 +35,36 @@ const (
 func (d *Dispatcher) claimRowsWithCells(c leader.Call, request *pb.ClaimRequest) *pb.ClaimResponse {
 	confirmed := d.Leaders.AdvanceStableTimestampsTo(request.Timestamp)
 	d.waitForConditionalWrites(request)
-	response := d.takeBatch(c, request)
+	leaders := d.Leaders.ListLeaders()
+	claim := d.takeBatch(c, request, leaders)
+	response := claim.GetResponse()
 	if response == nil || len(request.Columns) == 0 {
 		return response
 	}
 	// The worker cannot renew a claim that it has not received. If it expired during slow reads, the next
 	// claim would read the same rows again, and an overloaded store would finish none.
-	d.claims.Renew(response.ClaimId, time.Now().Add(maxClaimReadDuration))
-	defer d.RenewClaim(response.ClaimId)
+	claim.SetExpiry(time.Now().Add(maxClaimReadDuration))
+	defer func() { claim.SetExpiry(time.Now().Add(timing.ClaimTTL)) }()
 	d.expectClaims(request)
 	select {
 	case <-confirmed:
 	case <-time.After(d.Router.GetSchedule().GetPeriod()):
 	}
-	// The claim table keeps the original rows, and must not keep their cells.
+	// The queues keep the claim with its original rows, and must not keep their cells.
 	rows := make([]*pb.NotifiedRow, len(response.Rows))
 	for index, row := range response.Rows {
 		rows[index] = &pb.NotifiedRow{Row: row.Row, Timestamp: row.Timestamp}
 	}
 	slices.SortFunc(rows, func(first, second *pb.NotifiedRow) int { return bytes.Compare(first.Row, second.Row) })
-	response.Rows = rows
 	d.readCells(c, request, d.takePrefetchedCells(request, rows))
+	// A shard may have another leader by now, which no renewal has told of this claim, and which offers its rows.
+	response.Rows = make([]*pb.NotifiedRow, 0, len(rows))
+	for l, shardRows := range d.groupByLeader(rows) {
+		if slices.Contains(leaders, l) {
+			response.Rows = append(response.Rows, shardRows...)
+		}
+	}
+	rows = response.Rows
 	dropExcessCells(rows, min(int(request.MaxRowCount)*claimBytesPerRow, maxClaimCellBytes))
 	for _, row := range rows {
 		patch.EncodeCells(row.Cells)

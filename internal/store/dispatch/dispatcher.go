@@ -31,7 +31,6 @@ type Config struct {
 // Dispatcher serves the notifications of all shards that one store leads.
 type Dispatcher struct {
 	Config
-	claims        notification.ClaimTable
 	registrations registrationCache
 	// waiters maps each observer to its *claimWaiters.
 	waiters sync.Map
@@ -39,7 +38,7 @@ type Dispatcher struct {
 	queueMemoryLimit int64
 }
 
-// NewDispatcher returns a dispatcher without claims.
+// NewDispatcher returns the dispatcher of one store.
 func NewDispatcher(config Config) *Dispatcher {
 	return &Dispatcher{Config: config, registrations: registrationCache{timestamps: map[registrationID]uint64{}}}
 }
@@ -49,7 +48,7 @@ func (d *Dispatcher) LoadQueues(r *replica.Replica) *notification.Queues {
 	now := time.Now()
 	queues := notification.NewQueues(r.GetState(), d.MaxBacklog, func(observer string) func() { return d.getWaiters(observer).wakeUp })
 	queues.Add(r.GetWriter().ListNotifications(), now)
-	queues.RestoreClaims(d.claims.ListLive(now), now)
+	queues.WithholdRows(now)
 	return queues
 }
 
@@ -58,7 +57,6 @@ func (d *Dispatcher) MaintainQueues(pass leader.MaintenancePass) {
 	if pass.IsFull || d.queueMemoryLimit == 0 {
 		d.queueMemoryLimit = d.getQueueMemoryLimit()
 	}
-	d.claims.Expire(pass.Time)
 	backlogRowCounts, unthrottledRowCount := map[string]int64{}, int64(0)
 	for _, l := range pass.Leaders {
 		state := l.Replica.GetState()

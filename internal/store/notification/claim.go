@@ -1,14 +1,11 @@
 package notification
 
 import (
-	"maps"
 	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	sizedqueue "github.com/cutwater/cutwater/internal/base/queue"
 	"github.com/cutwater/cutwater/internal/network/rpc"
 	"github.com/cutwater/cutwater/internal/protocol/registration"
 	"github.com/cutwater/cutwater/internal/protocol/timing"
@@ -24,13 +21,19 @@ const (
 
 // Claim is a worker's lease on rows of one or more shards. It is soft state that avoids
 // redundant runs; the ack cell is what makes a run count once.
+//
+// No store passes a claim on. After an election, a split or a merge, the worker's next renewal
+// restores it at the new leader.
 type Claim struct {
 	// StreamDone, unless nil, ends the lease when it is closed. It must be set before the claim has rows.
 	StreamDone <-chan struct{}
 	id         uint64
 	observer   string
 	expiry     atomic.Pointer[time.Time]
-	// These do not change once the claim is in a ClaimTable.
+	// isRestored is set if an earlier leader has granted the claim. The results of such a claim
+	// release its rows, and otherwise count as those of a worker without a claim.
+	isRestored bool
+	// The remaining fields do not change once the claim has been granted.
 	rows                           []*pb.NotifiedRow
 	maxRowCount, remainingRowCount int
 	// byteCount bounds the size of the rows with their results.
@@ -43,7 +46,7 @@ type Claim struct {
 // NewClaim returns a claim without rows.
 func NewClaim(id uint64, observer string, maxRowCount int, now time.Time) *Claim {
 	c := &Claim{id: id, observer: observer, maxRowCount: maxRowCount}
-	c.renew(now)
+	c.SetExpiry(now.Add(timing.ClaimTTL))
 	return c
 }
 
@@ -55,7 +58,8 @@ func (c *Claim) GetResponse() *pb.ClaimResponse {
 	return &pb.ClaimResponse{ClaimId: c.id, Rows: c.rows, IsRetry: c.isRetry, RemainingRowCount: uint32(c.remainingRowCount), WaitingObservers: c.waitingObservers}
 }
 
-func (c *Claim) renew(now time.Time) { c.expiry.Store(new(now.Add(timing.ClaimTTL))) }
+// SetExpiry replaces the end of the lease. It is safe for concurrent use.
+func (c *Claim) SetExpiry(expiry time.Time) { c.expiry.Store(&expiry) }
 
 func (c *Claim) isExpired(now time.Time) bool {
 	select {
@@ -99,95 +103,45 @@ func (s *Queues) GetOldestReady(observer string) (queuedAt time.Time, exists boo
 	return time.Time{}, false
 }
 
-// listUnfinishedRows returns the rows of c that still have the claimed notification.
-func (s *Queues) listUnfinishedRows(c *Claim) (rows []*pb.NotifiedRow) {
-	q := s.byObserver[c.observer]
-	for _, claimed := range c.rows {
-		if row := q.findRow(claimed.Row); row != nil && slices.Contains(row.timestamps, claimed.Timestamp) {
-			rows = append(rows, claimed)
-		}
-	}
-	return rows
-}
-
-// ExportClaims returns the unfinished part of claims, for the ClaimTable of the next leader.
-// It omits the claims that exceed one message, which costs only redundant runs.
-func (s *Queues) ExportClaims(claims []*Claim) (exported []*pb.FinishClaimRequest) {
-	for _, c := range claims {
-		if rows := s.listUnfinishedRows(c); len(rows) > 0 {
-			exported = append(exported, &pb.FinishClaimRequest{Observer: c.observer, ClaimId: c.id, Rows: rows})
-		}
-	}
-	return exported[:sizedqueue.CountPrefix(exported, maxClaimBytes, (*pb.FinishClaimRequest).SizeVT)]
-}
-
-// RestoreClaims gives rows back to the claims that held them before a split, a merge or a
-// planned change of leader. Otherwise a second worker would get them, and each pair of
-// overlapping batches would cost an aborted transaction. A restored claim is not renewed,
-// so it holds its rows for one TTL at most.
-func (s *Queues) RestoreClaims(claims []*Claim, now time.Time) {
-	for _, original := range claims {
-		q, restored := s.byObserver[original.observer], NewClaim(original.id, original.observer, 0, now)
-		for _, claimed := range s.listUnfinishedRows(original) {
-			q.assign(q.findRow(claimed.Row), restored)
-		}
-	}
-	isClaimed := func(row *notifiedRow) bool { return row.claim != nil }
+// WithholdRows is called once a new leader has added the shard's notifications. Their rows may be in
+// claims of the previous leader, so they are offered only after timing.ClaimGracePeriod, unless
+// RenewClaim has restored such a claim by then. Rows that are notified later do not wait.
+func (s *Queues) WithholdRows(now time.Time) {
 	for _, q := range s.byObserver {
+		graceClaim := &Claim{isRestored: true}
+		graceClaim.SetExpiry(now.Add(timing.ClaimGracePeriod))
+		for _, row := range slices.Concat(q.ready, q.deferred) {
+			q.assign(row, graceClaim)
+		}
+		q.ready, q.deferred = nil, nil
+	}
+}
+
+// RenewClaim extends the claim of request, and reports whether it holds rows of this shard. If request
+// lists the claim's rows, it first restores the claim on those that this leader has not offered yet.
+// streamDone becomes the StreamDone of a restored claim.
+func (s *Queues) RenewClaim(request *pb.RenewClaimRequest, streamDone <-chan struct{}, now time.Time) (isKnown bool) {
+	q := s.byObserver[request.Observer]
+	if q == nil {
+		return false
+	}
+	restored := &Claim{StreamDone: streamDone, id: request.ClaimId, observer: request.Observer, isRestored: true}
+	for _, claimed := range request.Rows {
+		// A row whose notifications are all newer than the claim has been reported already.
+		if row := q.findRow(claimed.Row); row != nil && row.claimedThrough == 0 && row.timestamps[0] <= claimed.Timestamp {
+			q.assign(row, restored)
+			row.claimedThrough = claimed.Timestamp
+		}
+	}
+	if len(q.claimed[restored]) > 0 {
+		isClaimed := func(row *notifiedRow) bool { return row.claim != nil }
 		q.ready, q.deferred = slices.DeleteFunc(q.ready, isClaimed), slices.DeleteFunc(q.deferred, isClaimed)
 	}
-}
-
-// ClaimTable has the claims of a store until they expire, finished ones too. It is safe
-// for concurrent use, and its zero value is empty.
-type ClaimTable struct {
-	mutex   sync.Mutex
-	granted map[uint64]*Claim
-	// imported is not keyed by ID, since several shards can hand over rows of one claim.
-	imported []*Claim
-}
-
-// Add records a claim that has all its rows.
-func (t *ClaimTable) Add(c *Claim) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.granted == nil {
-		t.granted = map[uint64]*Claim{}
+	for c := range q.claimed {
+		if c.id == request.ClaimId {
+			c.SetExpiry(now.Add(timing.ClaimTTL))
+			isKnown = true
+		}
 	}
-	t.granted[c.id] = c
-}
-
-// Import keeps the claims that another store has exported for one TTL.
-func (t *ClaimTable) Import(claims []*pb.FinishClaimRequest, now time.Time) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, exported := range claims {
-		c := NewClaim(exported.ClaimId, exported.Observer, 0, now)
-		c.rows, t.imported = exported.Rows, append(t.imported, c)
-	}
-}
-
-// Renew extends a claim that this store has granted, and ignores any other claimID.
-func (t *ClaimTable) Renew(claimID uint64, now time.Time) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if c := t.granted[claimID]; c != nil {
-		c.renew(now)
-	}
-}
-
-// Expire drops the claims that have expired.
-func (t *ClaimTable) Expire(now time.Time) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.granted, func(_ uint64, c *Claim) bool { return c.isExpired(now) })
-	t.imported = slices.DeleteFunc(t.imported, func(c *Claim) bool { return c.isExpired(now) })
-}
-
-// ListLive returns the claims that have not expired.
-func (t *ClaimTable) ListLive(now time.Time) []*Claim {
-	t.Expire(now)
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return slices.AppendSeq(slices.Clone(t.imported), maps.Values(t.granted))
+	return isKnown
 }

@@ -156,7 +156,7 @@ func TestWrittenRowsDoNotWaitForAllRetriesOfFailedBackfill(t *testing.T) {
 	}
 }
 
-// Failure: a row that a new leader has deferred is also in the claim that the previous one handed over.
+// Failure: a row that a new leader has deferred is also in a claim that its worker has restored.
 func TestRestoredClaimKeepsDeferredRows(t *testing.T) {
 	t.Parallel()
 	s, listedCount := newFailedBackfill(t)

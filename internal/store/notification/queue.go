@@ -196,10 +196,15 @@ func (q *queue) release(row *notifiedRow, result *pb.NotifiedRow, now time.Time)
 	if row.step != &q.backfillStep || result.Cause != "" || row.timestamps[0] > row.stepTimestamp {
 		row.leaveStep()
 	}
+	// A run under a restored claim may precede a salvage of the shard, which has lost its commit.
+	isGranted := !row.claim.isRestored
 	row.claim = nil
 	q.countRow(row, -1)
 	if result.Cause == "" {
-		row.partialProgress, row.blockage = max(row.partialProgress, result.PartialProgressTimestamp), nil
+		if isGranted {
+			row.partialProgress = max(row.partialProgress, result.PartialProgressTimestamp)
+		}
+		row.blockage = nil
 	} else {
 		row.blockage = cmp.Or(row.blockage, &blockage{})
 		row.blockage.recordFailure(result, row.claimedThrough, now)

@@ -44,10 +44,24 @@ func newTestShard(t *testing.T) *testShard {
 	return s
 }
 
-func (s *testShard) changeLeader(claims ...*Claim) {
+// loadQueues starts a new leader.
+func (s *testShard) loadQueues() {
 	s.Queues = NewQueues(s.state, testBacklog, func(string) func() { return func() {} })
 	s.Add(s.writer.ListNotifications(), s.now)
-	s.RestoreClaims(claims, s.now)
+	s.WithholdRows(s.now)
+}
+
+// changeLeader returns after the grace period of a new leader, within which claims are restored.
+func (s *testShard) changeLeader(claims ...*Claim) {
+	s.loadQueues()
+	for _, claim := range claims {
+		s.restoreClaim(claim)
+	}
+	s.advanceTime(timing.ClaimGracePeriod + 1)
+}
+
+func (s *testShard) restoreClaim(claim *Claim) (isKnown bool) {
+	return s.RenewClaim(&pb.RenewClaimRequest{Observer: testObserver, ClaimId: claim.id, Rows: claim.rows}, nil, s.now)
 }
 
 func (s *testShard) allocateTimestamp() uint64 {

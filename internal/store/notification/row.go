@@ -29,7 +29,7 @@ type notifiedRow struct {
 	// claim is nil unless a worker holds the row. Otherwise the row is in the
 	// queue's ready or deferred list, or blocked.
 	claim *Claim
-	// claimedThrough is the newest notification at the last claim.
+	// claimedThrough is the newest notification at the last claim, or zero before the first.
 	claimedThrough uint64
 	// isClaimComplete is set if claim was granted by this queue after the row's last reload.
 	isClaimComplete bool
@@ -79,11 +79,16 @@ func (r *notifiedRow) findUntriedTimestamp() uint64 {
 
 func (r *notifiedRow) isHeldBy(claimID uint64) bool { return r.claim != nil && r.claim.id == claimID }
 
+// isGrantedTo is isHeldBy for a claim that this leader has granted.
+func (r *notifiedRow) isGrantedTo(claimID uint64) bool {
+	return r.isHeldBy(claimID) && !r.claim.isRestored
+}
+
 // listProcessed returns the timestamps that a result under claimID clears.
 func (r *notifiedRow) listProcessed(claimID, processedThrough, fence uint64) []uint64 {
 	// A run from before the shard was salvaged may have committed only on the lost stores.
 	// Under a claim of this leader, such a timestamp is that of an old ack.
-	if processedThrough < fence && !r.isHeldBy(claimID) {
+	if processedThrough < fence && !r.isGrantedTo(claimID) {
 		return nil
 	}
 	// A spill and a backup keep only a row's oldest and newest notification. A run that started

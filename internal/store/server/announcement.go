@@ -8,9 +8,12 @@ import (
 )
 
 // announceLeader lets the client abandon its requests at the previous leader, which may be silent or delayed.
+// A worker also restores its claims then.
 func (s *clientStream) announceLeader(l *leader.Leader) {
 	s.pendingCount.Add(1)
-	s.responses.Push(&pb.Response{Announcement: &pb.LeaderAnnouncement{ShardId: l.Shard.Id, ShardStart: l.Shard.Start, Term: l.Term, NodeId: s.server.NodeID}})
+	s.responses.Push(&pb.Response{Announcement: &pb.LeaderAnnouncement{
+		ShardId: l.Shard.Id, ShardStart: l.Shard.Start, ShardEnd: l.Shard.End, Term: l.Term, NodeId: s.server.NodeID,
+	}})
 }
 
 // newResponseBatch names the history only together with a response to a request. A client whose

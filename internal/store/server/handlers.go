@@ -48,16 +48,15 @@ var handlers = map[reflect.Type]handler{
 		response.Claim = c.server.Dispatcher.ClaimRows(c.Call, c.GetClaim())
 		return nil
 	}},
-	reflect.TypeFor[*pb.Request_RenewClaim](): {scopeStore, func(c call, _ *pb.Response) error {
-		c.server.Dispatcher.RenewClaim(c.GetRenewClaim().ClaimId)
+	reflect.TypeFor[*pb.Request_RenewClaim](): {scopeLeader, func(c call, response *pb.Response) error {
+		response.IsClaimUnknown = !dispatch.RenewClaim(c.leader, c.Call, c.GetRenewClaim())
 		return nil
 	}},
 	reflect.TypeFor[*pb.Request_FinishClaim](): {scopeShard, func(c call, _ *pb.Response) error {
 		return c.server.Dispatcher.FinishClaim(c.leader, c.Call, c.GetFinishClaim())
 	}},
-	reflect.TypeFor[*pb.Request_HandOverClaims](): {scopeStore, func(c call, _ *pb.Response) error {
-		c.server.Dispatcher.ImportClaims(c.GetHandOverClaims())
-		return c.server.CheckLeadershipOffer(c.GetHandOverClaims().ShardStart, c.GetHandOverClaims().CommitIndex)
+	reflect.TypeFor[*pb.Request_OfferLeadership](): {scopeStore, func(c call, _ *pb.Response) error {
+		return c.server.CheckLeadershipOffer(c.GetOfferLeadership().ShardStart, c.GetOfferLeadership().CommitIndex)
 	}},
 	reflect.TypeFor[*pb.Request_Progress](): {scopeShard, func(c call, response *pb.Response) (err error) {
 		if response.Progress, err = dispatch.GetProgress(c.leader, c.Call, c.GetProgress()); err == nil {

@@ -33,6 +33,8 @@ func TestClaimOutlastsSlowReadOfItsCells(t *testing.T) {
 		}, 2*timing.ClaimTTL)
 		worker, storeID := workerclient.New(f.Client), workerclient.StoreID(f.GetStoreID(f.StoreNodes[0]))
 		f.SetCell("z", "the store serves again")
+		// The restarted leader withholds its inherited rows at first.
+		time.Sleep(2 * timing.ClaimGracePeriod)
 		round, err := worker.BeginRound(f.Ctx)
 		require.NoError(t, err)
 

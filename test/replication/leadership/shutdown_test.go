@@ -57,7 +57,8 @@ func TestStoreThatIsCatchingUpRefusesLeadership(t *testing.T) {
 		resumeEntries := f.WithholdEntries(fixture.FirstShardID, restarted)
 		restarted.Start()
 		f.WaitForMessages("the replica follows its leader", 5, func(m fixture.Message) bool { return m.From == restarted.Name && m.HasType(raftpb.MsgHeartbeatResp) })
-		_, err := f.CallStore(restartedID, &pb.Request{Body: &pb.Request_HandOverClaims{HandOverClaims: &pb.HandOverClaimsRequest{}}})
+		offer := &pb.Request_OfferLeadership{OfferLeadership: &pb.OfferLeadershipRequest{}}
+		_, err := f.CallStore(restartedID, &pb.Request{Body: offer})
 		require.ErrorContains(t, err, "is catching up")
 		resumeEntries()
 		f.TransferLeader(fixture.LeftRow, restarted)
@@ -91,7 +92,9 @@ func TestStoppingStoreWaitsForPeerThatIsCatchingUp(t *testing.T) {
 		peers[0].Start()
 		f.WaitUntil("the restarted peer accepts an entry", hasAccepted.Load)
 		peers[1].Stop()
-		offerCount := f.CountMessages(func(m fixture.Message) bool { return m.To == peers[0].Name && m.Request.GetHandOverClaims() != nil })
+		offerCount := f.CountMessages(func(m fixture.Message) bool {
+			return m.To == peers[0].Name && m.Request.GetOfferLeadership() != nil
+		})
 		transferCount := f.CountMessages(func(m fixture.Message) bool { return m.To == peers[0].Name && m.HasType(raftpb.MsgTimeoutNow) })
 		stopped := fixture.StartCall(func() error { stopping.Shutdown(); return nil })
 		f.WaitUntil("the offer is repeated, or the store has stopped", func() bool { return offerCount.Load() > 3 || len(stopped) > 0 })
