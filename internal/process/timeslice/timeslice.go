@@ -31,9 +31,13 @@ type Scheduler struct {
 // NewScheduler returns the Scheduler of this process.
 func NewScheduler() *Scheduler {
 	return &Scheduler{CountRunnable: func() uint64 {
-		samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+		samples := []metrics.Sample{
+			{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/running:goroutines"},
+		}
 		metrics.Read(samples)
-		return samples[0].Value.Uint64()
+		// If GOMAXPROCS exceeds the cores, some running goroutines wait in the kernel's run queue.
+		coreCount := uint64(runtime.NumCPU())
+		return samples[0].Value.Uint64() + max(samples[1].Value.Uint64(), coreCount) - coreCount
 	}}
 }
 

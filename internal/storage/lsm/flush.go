@@ -23,7 +23,7 @@ func (t *Tree) HasFlushed(mark Mark) bool { return int(mark) <= t.flushedCount }
 // Flush writes the entries up to mark, for which HasFlushed must be false, to disk.
 // The tree's keys are within [lower, upper).
 func (t *Tree) Flush(ctx context.Context, mark Mark, lower, upper []byte, commit Commit) error {
-	flushed, err := t.WriteFlush(ctx, mark, lower, upper)
+	flushed, err := t.WriteFlush(ctx, mark, lower, upper, nil)
 	if err != nil {
 		return err
 	}
@@ -32,14 +32,23 @@ func (t *Tree) Flush(ctx context.Context, mark Mark, lower, upper []byte, commit
 
 // WriteFlush is the first half of Flush, and does not change the tree. It fails with
 // table.ErrWrongContent unless the file decodes to the entries that were added.
-func (t *Tree) WriteFlush(ctx context.Context, mark Mark, lower, upper []byte) (_ table.Runs, err error) {
-	frozen := t.getFrozenView(mark)
-	writer, it := t.Directory.NewFlushWriter(ctx, table.FlushPolicy, t.GetPartitions(), lower), frozen.NewIterator(IteratorOptions{})
+// While the CPU is saturated, it pauses if mayPause, which may be nil, allows that at its progress from 0 to 1.
+func (t *Tree) WriteFlush(
+	ctx context.Context, mark Mark, lower, upper []byte, mayPause func(progress float64) bool,
+) (_ table.Runs, err error) {
+	var writtenKeyCount, totalKeyCount int64
+	frozen, policy := t.getFrozenView(mark), table.FlushPolicy
+	if mayPause != nil {
+		policy.MayPause = func() bool { return mayPause(float64(writtenKeyCount) / float64(totalKeyCount)) }
+	}
+	writer, it := t.Directory.NewFlushWriter(ctx, policy, t.GetPartitions(), lower), frozen.NewIterator(IteratorOptions{})
 	for _, unflushed := range frozen.memtables {
 		writer.expectedBytes += unflushed.Summary.Total.ByteCount
+		totalKeyCount += unflushed.Summary.Total.KeyCount
 	}
 	for isValid := it.Seek(nil); isValid && err == nil; isValid = it.Next() {
 		err = writer.AddEntry(it.GetKey(), it.GetValue())
+		writtenKeyCount++
 	}
 	expected := t.GetFrozenDigest(mark) - it.merger.SkippedDigest
 	if err = cmp.Or(err, it.Close()); err != nil {

@@ -17,5 +17,5 @@ func (t *Tree) BuildRuns(ctx context.Context, span kv.Span, addEntries func(*Tre
 	defer temporary.setMemtables(nil)
 	addEntries(temporary)
 	temporary.Publish()
-	return temporary.WriteFlush(ctx, temporary.Freeze(), span.Lower, span.Upper)
+	return temporary.WriteFlush(ctx, temporary.Freeze(), span.Lower, span.Upper, nil)
 }

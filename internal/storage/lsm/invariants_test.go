@@ -34,7 +34,7 @@ func TestMisuseOfTreeViolatesInvariant(t *testing.T) {
 		},
 		"outside its bounds": func(_ *lsmtest.Fixture, tree *lsm.Tree) {
 			lsmtest.AddKeys(tree, string(key))
-			_, _ = tree.WriteFlush(t.Context(), tree.Freeze(), lsmtest.LowestKey, lowerKey)
+			_, _ = tree.WriteFlush(t.Context(), tree.Freeze(), lsmtest.LowestKey, lowerKey, nil)
 		},
 		"its memtables have digest": func(_ *lsmtest.Fixture, tree *lsm.Tree) {
 			lsmtest.AddKeys(tree, string(key))

@@ -80,7 +80,7 @@ func TestNewestVersionIsReadFromOneRunAndThenFromCache(t *testing.T) {
 	for timestamp := 1; timestamp <= runCount; timestamp++ {
 		tree := f.Directory.NewTree(nil)
 		lsmtest.AddKeys(tree, encodeVersion("a", timestamp))
-		flushed, err := tree.WriteFlush(t.Context(), tree.Freeze(), lsmtest.LowestKey, lsmtest.HighestKey)
+		flushed, err := tree.WriteFlush(t.Context(), tree.Freeze(), lsmtest.LowestKey, lsmtest.HighestKey, nil)
 		require.NoError(t, err)
 		runs = append(runs, flushed...)
 	}

@@ -210,6 +210,9 @@ func (e *Engine) getMemtableLimits() (flushBytes, stallBytes int64) {
 	return e.MemoryBytes / 3, e.MemoryBytes * 2 / 3
 }
 
+// getShippingLimit returns the memory of all memtables above which a follower does not wait for its leader's flush.
+func (e *Engine) getShippingLimit() int64 { return e.MemoryBytes / 2 }
+
 // WaitForMemory returns once a replica may add to its memtable.
 func (e *Engine) WaitForMemory(shardID uint64, stopping <-chan struct{}) error {
 	_, stallBytes := e.getMemtableLimits()

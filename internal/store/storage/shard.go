@@ -54,6 +54,8 @@ type Shard struct {
 	queue           checkpointQueue
 
 	needsCheckpoint, isFlushing, isCompacting, isEstimating, isAdopting, isFollowing atomic.Bool
+	// flushWaiterCount is the number of callers that wait for the queued checkpoints, which then do not pause.
+	flushWaiterCount atomic.Int32
 	// transferCount is the number of snapshots whose bulk is being sent.
 	transferCount atomic.Int32
 	// These belong to the Scheduler.
@@ -125,9 +127,11 @@ func (s *Shard) getStoredSpan() kv.Span {
 	return kv.Span{Lower: lower, Upper: upper}
 }
 
-func (s *Shard) buildFlush(c Checkpoint) (table.Runs, error) {
+func (s *Shard) buildFlush(c Checkpoint) (table.Runs, error) { return s.buildPacedFlush(c, nil) }
+
+func (s *Shard) buildPacedFlush(c Checkpoint, mayPause func(progress float64) bool) (table.Runs, error) {
 	span := s.getStoredSpan()
-	flushed, err := s.Tree.WriteFlush(s.rangeContext, c.Mark, span.Lower, span.Upper)
+	flushed, err := s.Tree.WriteFlush(s.rangeContext, c.Mark, span.Lower, span.Upper, mayPause)
 	s.engine.Events.Record(events.BuiltFlushByte, int(flushed.CountDiskBytes()))
 	return flushed, err
 }

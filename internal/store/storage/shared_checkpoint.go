@@ -19,7 +19,9 @@ const (
 	// checkpoint by itself.
 	sharedCheckpointTimeout = 2 * time.Second
 	// shippedFlushTimeout is how long a follower waits for the leader's file, before it builds its own.
-	shippedFlushTimeout = 15 * time.Second
+	shippedFlushTimeout = 40 * time.Second
+	// shrinkTimeout is how long a stopping store waits for the flush of a large memtable.
+	shrinkTimeout = 15 * time.Second
 	// minFlushLifetime lets followers request a flush that a collection replaces at once.
 	minFlushLifetime = 2 * time.Second
 )
@@ -84,23 +86,31 @@ func (s *Shard) ExpireCheckpoint(c Checkpoint) {
 
 // StoreQueuedCheckpoints builds the files of the shared checkpoints up to maxIndex.
 func (s *Shard) StoreQueuedCheckpoints(maxIndex uint64) error {
+	s.flushWaiterCount.Add(1)
+	defer s.flushWaiterCount.Add(-1)
 	for {
 		first, exists := s.GetQueuedCheckpoint()
 		if !exists || first.State.AppliedIndex > maxIndex {
 			return nil
 		}
-		if err := s.storeFlush(first.Checkpoint, s.buildSharedFlush); err != nil {
+		if err := s.storeSharedCheckpoint(first); err != nil {
 			return err
 		}
 	}
 }
 
-func (s *Shard) buildSharedFlush(c Checkpoint) (table.Runs, error) {
-	flushed, err := s.buildFlush(c)
-	if err == nil && s.source.IsLeader() && s.engine.Disk.GetSpareBytes(diskspace.Rebalance) >= 0 {
-		time.AfterFunc(minFlushLifetime, flushed.Retain().Release)
-	}
-	return flushed, err
+// storeSharedCheckpoint builds the file of shared, which must be the oldest queued checkpoint.
+func (s *Shard) storeSharedCheckpoint(shared SharedCheckpoint) error {
+	return s.storeFlush(shared.Checkpoint, func(c Checkpoint) (table.Runs, error) {
+		pace := newFlushPace(time.Now(), shared.Deadline, s.engine.GetMemtableBytes(), s.engine.getShippingLimit())
+		flushed, err := s.buildPacedFlush(c, func(progress float64) bool {
+			return s.flushWaiterCount.Load() == 0 && pace.isAhead(progress, time.Now(), s.engine.GetMemtableBytes())
+		})
+		if err == nil && s.source.IsLeader() && s.engine.Disk.GetSpareBytes(diskspace.Rebalance) >= 0 {
+			time.AfterFunc(minFlushLifetime, flushed.Retain().Release)
+		}
+		return flushed, err
+	})
 }
 
 // StoreShippedCheckpoint is StoreCheckpoint with the runs that another replica has built from the
@@ -136,14 +146,15 @@ func (s *Shard) ServeCheckpointRequest(lastIndex uint64) {
 	}
 }
 
-// ShrinkMemtable returns once a large memtable has been flushed, or once a follower would have
-// stopped waiting for that.
+// ShrinkMemtable returns once a large memtable has been flushed, or after shrinkTimeout.
 func (s *Shard) ShrinkMemtable(stopping <-chan struct{}) {
 	index := s.source.GetState().AppliedIndex
 	if s.Tree.GetStatus().Unflushed.ByteCount <= SmallMemtableBytes || !s.canShareCheckpoint() || !s.source.RequestSharedCheckpoint() {
 		return
 	}
-	timeout := time.After(shippedFlushTimeout)
+	s.flushWaiterCount.Add(1)
+	defer s.flushWaiterCount.Add(-1)
+	timeout := time.After(shrinkTimeout)
 	for changed := s.WatchManifest(); s.storedState.Load().AppliedIndex < index; changed = s.WatchManifest() {
 		select {
 		case <-changed:
@@ -180,11 +191,10 @@ func (s *Shard) canShareCheckpoint() bool {
 // selectFlush returns the job that is to build a flush now, or nil. isDue tells whether the active
 // memtable needs a checkpoint.
 func (s *Shard) selectFlush(isDue bool) func() error {
-	flushBytes, stallBytes := s.engine.getMemtableLimits()
-	memtableBytes := s.engine.GetMemtableBytes()
 	if first, exists := s.GetQueuedCheckpoint(); exists {
-		if s.IsBuilder() || memtableBytes >= (flushBytes+stallBytes)/2 || !time.Now().Before(first.Deadline) {
-			return func() error { return s.StoreQueuedCheckpoints(first.State.AppliedIndex) }
+		isMemoryShort := s.engine.GetMemtableBytes() >= s.engine.getShippingLimit()
+		if s.IsBuilder() || isMemoryShort || !time.Now().Before(first.Deadline) {
+			return func() error { return s.storeSharedCheckpoint(first) }
 		}
 		return nil
 	}

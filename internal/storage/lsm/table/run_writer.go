@@ -76,7 +76,8 @@ func (w *RunWriter) finishFile() (Runs, error) {
 	}
 	defer wholeFile.Release()
 	for index, descriptor := range w.Descriptors {
-		if w.Descriptors[index].Digest, err = (&Run{descriptor, wholeFile[0].File}).readDigest(w.ctx); err != nil {
+		run := &Run{descriptor, wholeFile[0].File}
+		if w.Descriptors[index].Digest, err = run.readDigest(w.ctx, w.yieldCPU); err != nil {
 			return nil, err
 		}
 	}

@@ -18,7 +18,7 @@ func (r Runs) LoadDigest(ctx context.Context) (sum kv.Digest, err error) {
 	for _, run := range r {
 		digest := run.Digest
 		if digest == 0 {
-			if digest, err = run.readDigest(ctx); err != nil {
+			if digest, err = run.readDigest(ctx, func() {}); err != nil {
 				return 0, err
 			}
 		}
@@ -28,8 +28,8 @@ func (r Runs) LoadDigest(ctx context.Context) (sum kv.Digest, err error) {
 }
 
 // readDigest decodes all entries of r. It fails if a separator, a greatest timestamp or a Bloom
-// filter would hide one of them from a read.
-func (r *Run) readDigest(ctx context.Context) (digest kv.Digest, err error) {
+// filter would hide one of them from a read. It calls yield before each block.
+func (r *Run) readDigest(ctx context.Context, yield func()) (digest kv.Digest, err error) {
 	f, schema := r.File, &r.File.directory.Options.Schema
 	c := NewCursor(r, 0, NewLocalIndexes(), &err)
 	defer c.Close()
@@ -42,6 +42,7 @@ func (r *Run) readDigest(ctx context.Context) (digest kv.Digest, err error) {
 			if sectionNumber >= 0 && ctx.Err() != nil {
 				return 0, ctx.Err()
 			}
+			yield()
 			sectionNumber, blockNumber, groupLength = c.sectionNumber, c.blockNumber, 0
 			separator = c.index.getSeparator(blockNumber)
 			isVisible = bytes.Compare(key, separator) < 0 && bytes.Equal(section.separator, c.index.getSeparator(0))

@@ -25,6 +25,8 @@ const maxUnsyncedBytes = 4 << 20
 type WritePolicy struct {
 	Priority                   diskspace.Priority
 	WaitsForSpace, IsThrottled bool
+	// MayPause, unless nil, reports whether a writer that is not throttled may now pause for a saturated CPU.
+	MayPause func() bool
 }
 
 // The policies of flushes and of received snapshots.
@@ -112,9 +114,15 @@ func (w *Writer) Add(key, value []byte) error {
 	return w.err
 }
 
-func (w *Writer) endBlock() {
-	w.task.Scheduler, w.task.IsBackground = w.directory.Options.Scheduler, w.policy.IsThrottled
+// yieldCPU lets other goroutines run, as far as the policy allows.
+func (w *Writer) yieldCPU() {
+	w.task.Scheduler = w.directory.Options.Scheduler
+	w.task.IsBackground = w.policy.IsThrottled || (w.policy.MayPause != nil && w.policy.MayPause())
 	w.task.Yield()
+}
+
+func (w *Writer) endBlock() {
+	w.yieldCPU()
 	w.data = w.block.appendBlock(w.data)
 	w.ends = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(w.ends, uint32(len(w.data))), uint32(len(w.separators)))
 	// Keys with a long common prefix have small blocks and long separators. A cursor holds a whole index.
