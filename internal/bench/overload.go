@@ -16,7 +16,7 @@ const (
 	maxSearchStepCount = 8
 	// overloadFactor is the ratio of the last step's rate to the highest passed one.
 	overloadFactor = 2
-	// warmupFraction is the start of a step that its indexing rate omits, while the queues fill.
+	// warmupFraction is the start of a step that its figures omit, while the queues fill and workers become active.
 	warmupFraction = 0.2
 )
 
@@ -113,17 +113,27 @@ func (s *session) runLoadStep(ctx context.Context, rate int, firstIndex int64) (
 	if err := r.mergePartitions(ctx); err != nil {
 		return nil, err
 	}
+	var freshness, acceptedFreshness latencies
+	warmupEnd := r.load.startTime.Add(time.Duration(warmupFraction * float64(r.Duration)))
+	for _, result := range r.prober.results {
+		if result.scheduledTime.After(warmupEnd) {
+			freshness.addSample(result.visibleTime.Sub(result.scheduledTime))
+		}
+		if result.acceptedTime.After(warmupEnd) {
+			acceptedFreshness.addSample(result.visibleTime.Sub(result.acceptedTime))
+		}
+	}
 	getMilliseconds := func(samples *latencies, fraction float64) float64 {
 		return convertToMilliseconds(samples.getQuantile(fraction, 0))
 	}
 	steps, err := exchange(ctx, s, "step", Step{
 		StartTime: r.load.startTime, ElapsedSeconds: r.elapsed.Seconds(), OfferedRate: rate,
 		IndexedRate: r.measureIndexedRate(), RetryCount: r.load.retryCount.Load(),
-		FreshnessP50Milliseconds:  getMilliseconds(&r.prober.freshness, 0.5),
-		FreshnessP99Milliseconds:  getMilliseconds(&r.prober.freshness, 0.99),
-		AcceptedP99Milliseconds:   getMilliseconds(&r.prober.acceptedFreshness, 0.99),
+		FreshnessP50Milliseconds:  getMilliseconds(&freshness, 0.5),
+		FreshnessP99Milliseconds:  getMilliseconds(&freshness, 0.99),
+		AcceptedP99Milliseconds:   getMilliseconds(&acceptedFreshness, 0.99),
 		RankingLagP99Milliseconds: getMilliseconds(&r.ranking.lags, 0.99),
-		Passed: r.unsentCount == 0 && r.prober.freshness.getQuantile(0.99, 0) <= maxSustainedP99 &&
+		Passed: r.unsentCount == 0 && freshness.getQuantile(0.99, 0) <= maxSustainedP99 &&
 			r.ranking.lags.getQuantile(0.99, 0) <= maxSustainedRankingLag,
 	})
 	if err != nil {

@@ -99,7 +99,8 @@ func (r *crawlRun) mergeResult(result crawlResult) {
 		r.prober.freshness.addSample(current.Visible - current.Scheduled)
 		r.prober.acceptedFreshness.addSample(current.Visible - current.Accepted)
 		r.prober.results = append(r.prober.results, probe{
-			scheduledTime: startTime.Add(current.Scheduled), visibleTime: startTime.Add(current.Visible),
+			scheduledTime: startTime.Add(current.Scheduled), acceptedTime: startTime.Add(current.Accepted),
+			visibleTime: startTime.Add(current.Visible),
 		})
 	}
 	for index := range r.report.Timeline {
