@@ -77,6 +77,7 @@ Entries name builds by commit. v0.1.0 is 5ddd1e8, v0.2.0 is 997f42e, v0.3.0 is e
 - [checked-collections](decisions/checked-collections.md): Checking a garbage collection before followers install it
 - [collection-policy](decisions/collection-policy.md): When to flush and to collect
 - [background-work](decisions/background-work.md): Background work in proportion to writes
+- [flush-pacing](decisions/flush-pacing.md): Spreading a flush evenly while the CPU is saturated
 - [deleted-cells](decisions/deleted-cells.md): Scans over many deleted cells
 - [cold-reads](decisions/cold-reads.md): Reads that miss the page cache
 
