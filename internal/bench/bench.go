@@ -176,6 +176,8 @@ type session struct {
 	counters counterTracker
 	// exchangeClient carries the messages between partitions, and is nil if there is one.
 	exchangeClient *client.Client
+	// skipsSettling starts the load without a wait for the collections of the preload.
+	skipsSettling bool
 	// exchangePrefix distinguishes the messages of a load from those of earlier loads of the run.
 	exchangePrefix string
 	// gatewayCount is the number of gateways that the partitions used at the start.

@@ -141,7 +141,7 @@ func (s *session) prepareIndex(ctx context.Context) (changeCount int64, err erro
 		}
 	}
 	switch {
-	case err != nil || !s.Partition.isFirst():
+	case err != nil || !s.Partition.isFirst() || s.skipsSettling:
 	case s.Endpoint != "" && s.PreloadMethod == PreloadInitialLoad && s.StartIndex == 0:
 		// Only the ranking views leave garbage. Its collection counts against the measurement.
 		_, err = s.waitUntilQuiet(ctx, func(*api.StatusResponse) {})

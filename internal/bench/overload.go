@@ -75,6 +75,7 @@ func runOverload(ctx context.Context, s *session) error {
 	if s.Rate == 0 {
 		return fmt.Errorf("%w: scenario %s needs a positive first rate", ErrInvalidOptions, s.Scenario)
 	}
+	s.skipsSettling = true
 	changeCount, err := s.prepareIndex(ctx)
 	if err != nil {
 		return err
