@@ -18,7 +18,7 @@ A response that no ID links is rejected if it would change a page, and:
 | `request_ambiguous` | The requests with its URL and date disagree, or are fewer than the responses and not GETs. |
 | `request_ambiguous` | Its URL has a request that neither rule matches, at any date, and a request of another kind that no ID links. |
 | `request_missing` | Its URL has too few requests, and its file records requests and may have lost one: the response names another record, or is the cut pair at an end of the file, or the file is damaged or interleaves its pairs. |
-| `request_missing` | Its URL has too few requests, and some input has unread bytes that may hold one: a damaged request, a range of several records, a damaged ZIP entry, or an unrecognized format. A file with responses and no requests hides none. |
+| `request_missing` | Its URL has too few requests, and some input has unread bytes that may hold one: a damaged request, a range of several records, a damaged ZIP entry, or an unrecognized format. A file with responses and no requests hides none, nor does damage between two linked pairs. |
 
 Rule 2 is exact if every request of the URL is matched. No response precedes its request, so the earliest date's responses answer that date's requests, and so on by induction. One unmatched request breaks the induction, which is why it puts all unlinked responses of its URL in doubt.
 

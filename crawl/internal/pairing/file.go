@@ -21,8 +21,9 @@ type fileState struct {
 	hasUnknownDamage, hasAdjacentResponses, isAfterResponse bool
 	// startsWithDamage reports damage before the first request or response.
 	startsWithDamage bool
-	// hasUnreadRecords reports damage that may contain a request, at its start or later.
-	hasUnreadRecords bool
+	// hasUnreadRecords reports damage that may contain a request, after the last linked pair if there is
+	// one. startsWithUnreadRecords reports such damage before the first.
+	hasUnreadRecords, startsWithUnreadRecords, hasPair bool
 	// hasUnreadInput reports an input or a ZIP entry of which nothing is known.
 	hasUnreadInput bool
 	hasResponses   bool
@@ -65,6 +66,8 @@ func (f *fileState) addExchange(exchange *warc.Exchange) *fileState {
 // addPair takes two linked exchanges of the file, one of which was added last.
 func (f *fileState) addPair(request, response *warc.Exchange) {
 	f.addRequest(response)
+	f.startsWithUnreadRecords = f.startsWithUnreadRecords || !f.hasPair && f.hasUnreadRecords
+	f.hasPair, f.hasUnreadRecords = true, false
 	f.isInterleaved = f.isInterleaved || f.tail[1] != request && f.tail[1] != response
 }
 
@@ -96,9 +99,11 @@ func (f *fileState) expectsRequest(response *warc.Exchange) bool {
 }
 
 // mayHideRequests reports whether unread bytes of the file may have the request of a response in any
-// file. A writer that has recorded responses and no request records none.
+// file. A writer that has recorded responses and no request records none, and one that has recorded
+// pairs splits a pair only at an end of the file.
 func (f *fileState) mayHideRequests() bool {
-	return f.hasUnreadInput || f.hasUnreadRecords && (f.hasRequests || f.hasForeignRequests || !f.hasResponses)
+	return f.hasUnreadInput || f.startsWithUnreadRecords ||
+		f.hasUnreadRecords && (f.hasRequests || f.hasForeignRequests || !f.hasResponses)
 }
 
 // mayHaveLostAllRequests reports whether damage can hide a request beside each response. If the file

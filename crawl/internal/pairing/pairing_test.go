@@ -17,8 +17,8 @@ import (
 
 var startTime = time.Date(2026, 1, 2, 3, 9, 58, 0, time.UTC)
 
-// parseExchanges takes records that commas separate. Each is GET, POST, warcinfo, revisit or "-" for a response,
-// and optionally "=ID", ">CONCURRENT_ID", "^WARCINFO_ID", "/PATH" and "@DURATION" since startTime.
+// parseExchanges takes records that commas separate. Each is GET, POST, warcinfo, revisit, damage or "-" for
+// a response, and optionally "=ID", ">CONCURRENT_ID", "^WARCINFO_ID", "/PATH" and "@DURATION" since startTime.
 func parseExchanges(t *testing.T, description string) (exchanges []*warc.Exchange) {
 	t.Helper()
 	for record := range strings.SplitSeq(description, ",") {
@@ -26,6 +26,7 @@ func parseExchanges(t *testing.T, description string) (exchanges []*warc.Exchang
 		exchange := map[string]warc.Exchange{
 			"GET": {Role: warc.RoleRequest, Request: warc.RequestPage}, "POST": {Role: warc.RoleRequest, Request: warc.RequestNonGET},
 			"warcinfo": {Role: warc.RoleWarcinfo}, "-": {Role: warc.RoleResponse, ChangesPage: true},
+			"damage":  {Role: warc.RoleDamagedRequest},
 			"revisit": {Role: warc.RoleResponse, ChangesPage: true, IsRevisit: true},
 		}[words[0]]
 		exchange.TargetURI, exchange.Date = "/", startTime.Format(time.RFC3339)
@@ -95,6 +96,9 @@ func TestPairing(t *testing.T) {
 		"both name a third record":    {"GET >x, - >x, - >y /b, POST >y /b", "live non_get"},
 		"third record, two dates":     {"GET >x, - >x @1s, POST >y /b, - >y /b @1s", "live ambiguous"},
 		"third record is a request":   {"GET =x, - >x, POST >x /b, - >x /b", "live non_get"},
+		"other file ends in damage":   {"- =a, GET >a, damage, warcinfo, - /b", "live missing"},
+		"other file starts with it":   {"damage, - =a, GET >a, warcinfo, - /b", "live missing"},
+		"damage between pairs":        {"- =a, GET >a, damage, - /c, - =b, GET >b, warcinfo, - /b", "live missing live live"},
 		"unanswered POST":             {"POST, warcinfo, - @9000h, - /b", "ambiguous live"},
 		"linked GET is no candidate":  {"- =a, GET >a, - =b", "live missing"},
 		"one ID for all responses":    {"- =a, GET >a, - =a, POST >a", "live non_get"},
