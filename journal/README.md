@@ -124,6 +124,7 @@ Entries name builds by commit. v0.1.0 is 5ddd1e8, v0.2.0 is 997f42e, v0.3.0 is e
 - [warc-requests-and-revisits](decisions/warc-requests-and-revisits.md): Which WARC records are pages
 - [warc-request-pairing](decisions/warc-request-pairing.md): Pairing responses with requests
 - [exact-warc-references](decisions/exact-warc-references.md): Requests and originals only by exact references
+- [html-tree-from-library](decisions/html-tree-from-library.md): The tree of a page with HTML inside SVG
 - [warc-ambiguous-input](decisions/warc-ambiguous-input.md): Inputs that no reader can tell apart
 - [bulk-load](decisions/bulk-load.md): Bulk loads beside live traffic
 - [initial-load](decisions/initial-load.md): A first load through imported files

@@ -36,6 +36,9 @@ func (a *attribute) decodeFirst(text []byte) (rest []byte) {
 // readAttributes returns the values of up to three attributes of the current tag, which may alias
 // the document, and whether the first of them is present. Of duplicate attributes the first counts.
 func (t *tokenizer) readAttributes(names ...string) (values [3][]byte, hasFirst bool) {
+	if t.node != nil {
+		return readNodeAttributes(t.node, names)
+	}
 	var isPresent [3]bool
 	var current attribute
 	for rest := skipSpaces(t.attributes); len(rest) > 0; {

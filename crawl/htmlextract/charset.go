@@ -7,10 +7,8 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/net/html/atom"
-	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/charmap"
-	"golang.org/x/text/encoding/htmlindex"
-	"golang.org/x/text/encoding/unicode"
+
+	"github.com/cutwater/cutwater/crawl/charset"
 )
 
 // maxMetaScanBytes bounds the search for a charset declaration. Browsers honour
@@ -28,101 +26,115 @@ var (
 //
 // The charset is the first of: a byte order mark, contentType, a meta element,
 // an XML declaration, UTF-8 if the whole body is valid UTF-8, windows-1252.
-func DecodeDocument(body []byte, contentType string) (document []byte, queryCharset encoding.Encoding) {
-	charset := detectCharset(body, contentType)
-	if charset == unicode.UTF8 {
+func DecodeDocument(body []byte, contentType string) (document []byte, queryCharset *charset.Charset) {
+	switch detected := detectCharset(body, contentType); {
+	case detected == nil:
 		return body, nil
+	case detected.GetName() == "replacement":
+		return nil, nil // Browsers show nothing of such a page, and all would share the hash of one U+FFFD.
+	default:
+		return detected.Decode(body), detected
 	}
-	// The decoders replace invalid input and do not fail.
-	document, _ = charset.NewDecoder().Bytes(body)
-	if isUTF16(charset) {
-		return document, nil
-	}
-	return document, charset
 }
 
 // FindQueryCharset returns the value for Options.QueryCharset of a page whose body is
 // not available. The first of contentTypes that names a known charset decides.
-func FindQueryCharset(contentTypes []string) encoding.Encoding {
+func FindQueryCharset(contentTypes []string) *charset.Charset {
 	for _, contentType := range contentTypes {
-		switch charset := matchCharset(charsetParameterPattern, []byte(contentType)); {
-		case charset == nil:
-		case charset == unicode.UTF8 || isUTF16(charset):
-			return nil
-		default:
-			return charset
+		if found, isKnown := matchCharset(charsetParameterPattern, []byte(contentType)); isKnown {
+			return found
 		}
 	}
 	return nil
 }
 
-func detectCharset(body []byte, contentType string) encoding.Encoding {
-	switch {
-	case bytes.HasPrefix(body, []byte("\xEF\xBB\xBF")):
-		return unicode.UTF8
-	case bytes.HasPrefix(body, []byte("\xFF\xFE")):
-		return findCharset("utf-16le")
-	case bytes.HasPrefix(body, []byte("\xFE\xFF")):
-		return findCharset("utf-16be")
+// FindDeclaredCharset returns the value for Options.QueryCharset of a page that another program has
+// decoded, and whose HTTP header is not available.
+func FindDeclaredCharset(document []byte) *charset.Charset {
+	// Most documents have a declaration near their start, or none, and this search costs less than tokenizing.
+	head := document[:min(len(document), maxMetaScanBytes)]
+	if !bytes.HasPrefix(head, []byte("<?xml")) && !hasAssignment(head, "charset") {
+		return nil
 	}
-	if charset := matchCharset(charsetParameterPattern, []byte(contentType)); charset != nil {
-		return charset
-	}
-	head := body[:min(len(body), maxMetaScanBytes)]
-	charset := findMetaCharset(head)
-	if charset == nil {
-		charset = matchCharset(xmlDeclarationPattern, head)
-	}
-	switch {
-	case charset != nil && isUTF16(charset):
-		return unicode.UTF8 // The declaration was readable as ASCII, so it is false.
-	case charset != nil:
-		return charset
-	case utf8.Valid(trimPartialRune(body)):
-		return unicode.UTF8
-	}
-	return charmap.Windows1252
+	declared, _ := findDeclaredCharset(head)
+	return declared
 }
 
-func findMetaCharset(head []byte) encoding.Encoding {
+// hasAssignment reports whether text has name, in any case, before an equals sign. name is in lower case.
+func hasAssignment(text []byte, name string) bool {
+	for part := range bytes.SplitSeq(text, []byte("=")) {
+		if part = bytes.TrimRight(part, " \t\n\f\r"); equalsLowerCase(part[max(0, len(part)-len(name)):], name) {
+			return true
+		}
+	}
+	return false
+}
+
+// detectCharset returns nil for UTF-8.
+func detectCharset(body []byte, contentType string) *charset.Charset {
+	switch {
+	case bytes.HasPrefix(body, []byte("\xEF\xBB\xBF")):
+		return nil
+	case bytes.HasPrefix(body, []byte("\xFF\xFE")):
+		return getCharset("utf-16le")
+	case bytes.HasPrefix(body, []byte("\xFE\xFF")):
+		return getCharset("utf-16be")
+	}
+	if found, isKnown := matchCharset(charsetParameterPattern, []byte(contentType)); isKnown {
+		return found
+	} else if found, isKnown := findDeclaredCharset(body[:min(len(body), maxMetaScanBytes)]); isKnown {
+		return found
+	} else if utf8.Valid(trimPartialRune(body)) {
+		return nil
+	}
+	return getCharset("windows-1252")
+}
+
+// findDeclaredCharset is charset.Find for the meta element or else the XML declaration in head.
+func findDeclaredCharset(head []byte) (declared *charset.Charset, isKnown bool) {
+	if declared, isKnown = findMetaCharset(head); !isKnown {
+		declared, isKnown = matchCharset(xmlDeclarationPattern, head)
+	}
+	switch {
+	case declared == nil:
+	case strings.HasPrefix(declared.GetName(), "utf-16"):
+		return nil, true // The declaration was readable as ASCII, so it is false.
+	case declared.GetName() == "x-user-defined":
+		return getCharset("windows-1252"), true // The HTML Standard says so.
+	}
+	return declared, isKnown
+}
+
+func findMetaCharset(head []byte) (found *charset.Charset, isKnown bool) {
 	tokens := tokenizer{unread: head}
 	for token := tokens.readToken(); token != tokenEnd; token = tokens.readToken() {
 		if (token != tokenStartTag && token != tokenSelfClosingTag) || tokens.element != atom.Meta {
 			continue
 		}
 		values, _ := tokens.readAttributes("charset", "http-equiv", "content")
-		charset := findCharset(string(values[0]))
-		if charset == nil && bytes.EqualFold(values[1], []byte("content-type")) {
-			charset = matchCharset(charsetParameterPattern, values[2])
+		found, isKnown = charset.Find(string(values[0]))
+		if !isKnown && bytes.EqualFold(values[1], []byte("content-type")) {
+			found, isKnown = matchCharset(charsetParameterPattern, values[2])
 		}
-		if charset != nil {
-			return charset
+		if isKnown {
+			break
 		}
 	}
-	return nil
+	return found, isKnown
 }
 
-// matchCharset returns the charset that the first group of pattern names, or nil.
-func matchCharset(pattern *regexp.Regexp, text []byte) encoding.Encoding {
+// matchCharset is charset.Find for the first group of pattern.
+func matchCharset(pattern *regexp.Regexp, text []byte) (found *charset.Charset, isKnown bool) {
 	if match := pattern.FindSubmatch(text); match != nil {
-		return findCharset(string(match[1]))
+		return charset.Find(string(match[1]))
 	}
-	return nil
+	return nil, false
 }
 
-// findCharset returns nil for an unknown label, and for the labels that the
-// Encoding Standard maps to a decoder that discards the whole document.
-func findCharset(label string) encoding.Encoding {
-	charset, err := htmlindex.Get(label)
-	if err != nil || charset == encoding.Replacement {
-		return nil
-	}
-	return charset
-}
-
-func isUTF16(charset encoding.Encoding) bool {
-	name, _ := htmlindex.Name(charset)
-	return strings.HasPrefix(name, "utf-16")
+// getCharset takes a known label.
+func getCharset(label string) *charset.Charset {
+	found, _ := charset.Find(label)
+	return found
 }
 
 // trimPartialRune removes the incomplete character that a truncated body can end in.

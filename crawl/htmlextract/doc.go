@@ -1,11 +1,13 @@
 // Package htmlextract finds the links and the content hash of an HTML page.
 //
-// It runs on a tokenizer and builds no tree, so its memory does not grow with
-// the number of elements. docs/reference/input.md states the main rules.
+// It runs on a tokenizer, so its memory does not grow with the number of elements. Only a page with
+// an HTML tag inside SVG or MathML is parsed again, into the tree of golang.org/x/net/html.
+// docs/reference/input.md states the main rules.
 //
 // # Details
 //
 //   - Links in noscript, template and svg count. A refresh in noscript or template does not.
+//   - A page that is served as XHTML, and is not well-formed, has the scripts and styles of HTML.
 //   - The first base element with an href applies to earlier links too. If that href does not
 //     parse, the page's URL is the base.
 //   - An "a" without an end tag ends at the next link or with its enclosing block.

@@ -2,11 +2,13 @@ package htmlextract
 
 import (
 	"bytes"
+	"unicode/utf8"
 
 	"golang.org/x/net/html/atom"
-	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
 
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/crawl/charset"
 	"github.com/cutwater/cutwater/crawl/urlnorm"
 )
 
@@ -14,7 +16,7 @@ import (
 type Options struct {
 	// QueryCharset is the charset in which the page was served, as returned by
 	// DecodeDocument. nil means UTF-8.
-	QueryCharset encoding.Encoding
+	QueryCharset *charset.Charset
 	// Robots has the directives of the X-Robots-Tag headers.
 	Robots Robots
 	// Canonical has the Link headers, which precede any link element.
@@ -23,9 +25,9 @@ type Options struct {
 	XHTML bool
 	// Refresh is the value of the Refresh header, which precedes any meta refresh.
 	Refresh string
-	// AllowSelfRedirect makes a refresh to the page's own URL a redirect like any other.
-	// Otherwise that refresh is ignored.
-	AllowSelfRedirect bool
+	// DetectsSelfRedirect makes a page a redirect to its own URL if it refreshes to that URL, and has no
+	// link and too little text to identify it. On any other page, such a refresh is ignored.
+	DetectsSelfRedirect bool
 	// MaxMemoryBytes is that of crawl.LinkBuilder.
 	MaxMemoryBytes int
 	// KeepsInvalidBytes percent-encodes the bytes of a link that are not UTF-8, and hashes those of the
@@ -34,27 +36,34 @@ type Options struct {
 }
 
 // ExtractPage sets the links, the content hash and the declarations of change from
-// document, the UTF-8 text of the page at change.URL. Any text is a valid
-// document. The results do not alias document.
+// document, the UTF-8 text of the page at change.URL. The results do not alias document.
+// The only error is a *crawl.RejectionError for a page that needs a tree, and exceeds its limits.
 //
 // If the page refreshes to another URL with no delay, ExtractPage instead sets
 // change.Kind to crawl.KindRedirect, and change.RedirectTo.
-func ExtractPage(change *crawl.Change, document []byte, options Options) crawl.LinkStats {
+func ExtractPage(change *crawl.Change, document []byte, options Options) (crawl.LinkStats, error) {
 	document = bytes.TrimPrefix(document, []byte("\uFEFF"))
 	builder := crawl.AcquireLinkBuilder()
 	defer builder.Release()
 	page := &extractor{options: options, builder: builder, base: urlnorm.NewBase(change.URL, options.QueryCharset)}
 	page.refresh.AddDirective(options.Refresh, page.base)
-	page.scanDocument(change.URL, document)
-	for page.needsRescan {
-		page = &extractor{options: options, builder: builder, base: page.base, hasBase: page.hasBase, refresh: page.refresh, needsElements: page.needsElements}
-		page.scanDocument(change.URL, document)
+	page, err := page.extractDocument(change.URL, document)
+	for err == nil && page.needsRescan {
+		page, err = page.newPass(options).extractDocument(change.URL, document)
 	}
-	if target := page.refresh.Target; target != "" && (target != change.URL || options.AllowSelfRedirect) {
+	if err != nil {
+		return crawl.LinkStats{}, err
+	}
+	target := page.refresh.Target
+	if target != "" && target != change.URL {
 		change.Kind, change.RedirectTo = crawl.KindRedirect, target
-		return crawl.LinkStats{}
+		return crawl.LinkStats{}, nil
 	}
 	stats := page.builder.Build(change)
+	if target != "" && options.DetectsSelfRedirect && len(change.Links) == 0 && !page.text.isIdentifying() {
+		change.Kind, change.RedirectTo = crawl.KindRedirect, target
+		return crawl.LinkStats{}, nil
+	}
 	change.Noindex, change.DeclaredCanonicalURL = page.options.Robots.Noindex, page.options.Canonical.URL
 	if page.options.Robots.Nofollow {
 		for index := range change.Links {
@@ -63,11 +72,14 @@ func ExtractPage(change *crawl.Change, document []byte, options Options) crawl.L
 	}
 	if page.text.isShort() {
 		// A pass of its own, so that other pages do not pay for hashing their scripts.
-		page = &extractor{options: options, builder: builder, base: page.base, hasBase: true, text: textHasher{includesResources: true}, needsElements: page.needsElements}
-		page.scanDocument(change.URL, document)
+		page = page.newPass(options)
+		page.hasBase, page.text.includesResources = true, true
+		if page, err = page.extractDocument(change.URL, document); err != nil {
+			return crawl.LinkStats{}, err
+		}
 	}
 	change.ContentHash = page.text.computeHash()
-	return stats
+	return stats, nil
 }
 
 // extractor is the state of one pass over a document.
@@ -82,11 +94,10 @@ type extractor struct {
 	base    *urlnorm.Base
 	hasBase bool
 	hasLink bool
-	// needsRescan is set by a base element that follows a link, and together with needsElements.
+	// needsRescan is set by a base element that follows a link.
 	needsRescan bool
-	// needsElements is set by an HTML tag inside a foreign element. Other pages have no elements, and do not pay for them.
-	needsElements bool
-	elements      *openElements
+	// needsTree is set by an HTML tag inside a foreign element, and ends the pass of the tokenizer.
+	needsTree bool
 
 	// hiddenElement is set if the next text token is the content of an element
 	// such as script.
@@ -121,17 +132,38 @@ type areaLink struct {
 	rel       crawl.Rel
 }
 
-func (e *extractor) scanDocument(pageURL string, document []byte) {
+// newPass returns an extractor for the same document. It keeps the base and the refresh, in each of
+// which the first element decides.
+func (e *extractor) newPass(options Options) *extractor {
+	return &extractor{options: options, builder: e.builder, base: e.base, hasBase: e.hasBase, refresh: e.refresh}
+}
+
+// extractDocument makes one pass, and returns the extractor that has its results.
+func (e *extractor) extractDocument(pageURL string, document []byte) (*extractor, error) {
+	e.startPass(pageURL)
+	if e.scanTokens(document); !e.needsTree {
+		return e, nil
+	}
+	// A foreign element starts the body, so the tokenizer has seen all that e.options takes from the head.
+	page := e.newPass(e.options)
+	page.isInBody, page.hasLink, page.text.includesResources = true, e.hasLink, e.text.includesResources
+	page.startPass(pageURL)
+	return page, page.scanTree(document)
+}
+
+func (e *extractor) startPass(pageURL string) {
 	e.builder.MaxMemoryBytes = e.options.MaxMemoryBytes
 	e.text.pending.keepsInvalidBytes = e.options.KeepsInvalidBytes
 	e.builder.Reset(pageURL)
-	e.tokenizer = tokenizer{unread: document, isXML: e.options.XHTML}
-	if e.needsElements {
-		e.elements = &openElements{byName: map[elementName]*elementList{}, foreign: &e.foreign, isQuirksMode: isInQuirksMode(document)}
+}
+
+func (e *extractor) scanTokens(document []byte) {
+	e.tokenizer = tokenizer{unread: document}
+	if e.options.XHTML {
+		e.tokenizer.xml = &xmlDocument{text: document}
 	}
-	for !e.needsRescan {
-		e.elements.synchronizeForeignStack()
-		e.tokenizer.allowsCDATA = e.options.XHTML || e.foreign.isCurrentNodeForeign()
+	for !e.needsRescan && !e.needsTree {
+		e.tokenizer.allowsCDATA = e.options.XHTML || len(e.foreign) > 0
 		token := e.tokenizer.readToken()
 		hiddenElement := e.hiddenElement
 		e.hiddenElement = 0
@@ -142,10 +174,7 @@ func (e *extractor) scanDocument(pageURL string, document []byte) {
 				return
 			}
 		case tokenText:
-			if e.elements != nil && !e.foreign.isInForeignContent() {
-				e.elements.handleText(e.tokenizer.text)
-			}
-			if e.text.includesResources && (hiddenElement == atom.Title || hiddenElement == atom.Script) {
+			if e.text.includesResources && isResourceText(hiddenElement) {
 				e.text.addResource(e.tokenizer.decodeText())
 			} else if hiddenElement == 0 && !e.foreign.isHidden() {
 				e.addText(e.tokenizer.decodeText())
@@ -158,6 +187,8 @@ func (e *extractor) scanDocument(pageURL string, document []byte) {
 		}
 	}
 }
+
+func isResourceText(element atom.Atom) bool { return element == atom.Title || element == atom.Script }
 
 func (e *extractor) addText(text []byte) {
 	if e.link.isOpen && len(e.link.anchor.text) <= crawl.MaxAnchorBytes {
@@ -172,23 +203,14 @@ func (e *extractor) handleStartTag(isSelfClosing bool) {
 	element := e.tokenizer.element
 	if e.foreign.isInForeignContent() && endsForeignContent(&e.tokenizer) {
 		e.foreign.leaveForeignContent()
-		e.elements.synchronizeForeignStack()
 	}
 	isForeignChild := e.foreign.isForeignChild(&e.tokenizer)
 	isForeign := isForeignChild || element == atom.Svg || element == atom.Math
 	isEmpty := isSelfClosing && (isForeign || e.options.XHTML)
-	switch {
-	case isForeign:
-		if e.elements != nil && !isForeignChild {
-			e.elements.handleForeignRoot(element)
-		}
-		if !isEmpty {
-			e.foreign.pushElement(&e.tokenizer, !isForeignChild)
-		}
-	case e.elements != nil:
-		e.elements.handleStartTag(&e.tokenizer, isEmpty)
-	case len(e.foreign) > 0:
-		e.needsElements, e.needsRescan = true, true
+	if isForeign && !isEmpty {
+		e.foreign.pushElement(&e.tokenizer, !isForeignChild)
+	} else if !isForeign && e.isAmbiguousTag() {
+		e.needsTree = true
 		return
 	}
 	containsMarkup := isForeign || isEmpty || element == atom.Noscript
@@ -196,7 +218,7 @@ func (e *extractor) handleStartTag(isSelfClosing bool) {
 		e.tokenizer.rawTextElement = 0
 	}
 	if element == atom.A {
-		e.openLink()
+		e.openLink(isForeign && !e.foreign.isInMathML())
 		if isEmpty {
 			e.closeLink()
 		}
@@ -205,6 +227,10 @@ func (e *extractor) handleStartTag(isSelfClosing bool) {
 		e.handleHTMLElement(element, isEmpty)
 	}
 }
+
+// isAmbiguousTag reports whether the effect of an HTML tag depends on the open HTML elements, which
+// only a tree has. XHTML is nested as it is written.
+func (e *extractor) isAmbiguousTag() bool { return len(e.foreign) > 0 && !e.options.XHTML }
 
 func (e *extractor) handleHTMLElement(element atom.Atom, isEmpty bool) {
 	if e.text.includesResources {
@@ -256,15 +282,17 @@ func (e *extractor) handleBlockStart(element atom.Atom) {
 }
 
 func (e *extractor) handleEndTag() {
-	name, element := e.tokenizer.name, e.tokenizer.element
-	var isForeign bool
-	if e.elements == nil {
-		if isForeign = e.foreign.popElement(name, 0); !isForeign && len(e.foreign) > 0 {
-			e.needsElements, e.needsRescan = true, true
-		}
-	} else if isForeign = e.foreign.popElement(name, e.elements.getForeignFloor()); !isForeign {
-		e.elements.handleEndTag(element, name)
+	element := e.tokenizer.element
+	if element == atom.P || element == atom.Br {
+		e.foreign.leaveForeignContent()
 	}
+	isForeign := e.foreign.popElement(e.tokenizer.name)
+	if e.needsTree = !isForeign && e.isAmbiguousTag(); !e.needsTree {
+		e.closeElement(element, isForeign)
+	}
+}
+
+func (e *extractor) closeElement(element atom.Atom, isForeign bool) {
 	switch {
 	case element == atom.A:
 		e.closeLink()
@@ -337,10 +365,14 @@ func (e *extractor) addSourceAttribute(element atom.Atom) {
 }
 
 func (e *extractor) escapeReference(reference string) string {
-	if e.options.KeepsInvalidBytes {
+	if utf8.ValidString(reference) {
+		return reference
+	} else if e.options.KeepsInvalidBytes {
 		return urlnorm.EscapeInvalidUTF8(reference)
 	}
-	return reference
+	// Unlike Go's conversions, this decoder replaces a truncated sequence with one U+FFFD, as browsers do.
+	replaced, _ := unicode.UTF8.NewDecoder().String(reference)
+	return replaced
 }
 
 func (e *extractor) handleBase() {
@@ -350,9 +382,13 @@ func (e *extractor) handleBase() {
 	}
 }
 
-func (e *extractor) openLink() {
+func (e *extractor) openLink(isSVG bool) {
 	e.closeLink()
-	if values, hasHref := e.tokenizer.readAttributes("href", "rel"); hasHref {
+	values, hasHref := e.tokenizer.readAttributes("href", "rel")
+	if !hasHref && isSVG {
+		values, hasHref = e.tokenizer.readAttributes("xlink:href", "rel")
+	}
+	if hasHref {
 		e.link = openLink{
 			isOpen: true,
 			href:   string(values[0]),

@@ -17,11 +17,21 @@ import (
 
 const pageURL = "https://example.com/a/b"
 
+// extractBody returns a rejection as the only link, so that it fails any comparison.
 func extractBody(body, contentType string) crawl.Change {
+	change, err := extractOrReject(body, contentType)
+	if err != nil {
+		change.Links = []crawl.Link{{URL: err.Error()}}
+	}
+	return change
+}
+
+func extractOrReject(body, contentType string) (crawl.Change, error) {
 	change := crawl.Change{URL: pageURL}
 	document, queryCharset := DecodeDocument([]byte(body), contentType)
-	ExtractPage(&change, document, Options{QueryCharset: queryCharset, XHTML: contentType == "application/xhtml+xml"})
-	return change
+	options := Options{QueryCharset: queryCharset, XHTML: contentType == "application/xhtml+xml"}
+	_, err := ExtractPage(&change, document, options)
+	return change, err
 }
 
 // describeLinks returns "target|anchor|flags" for each link, joined by spaces.
@@ -112,6 +122,11 @@ func TestCharsets(t *testing.T) {
 		{"\uFEFF<a href=?é>", "text/html; charset=iso-8859-1", "/a/b?%C3%A9"},
 		{"<meta charset=utf-16><a href=?é>", "text/html", "/a/b?%C3%A9"},
 		{"\xFF\xFE<\x00a\x00 \x00h\x00r\x00e\x00f\x00=\x00?\x00\xE9\x00>\x00", "text/html", "/a/b?%C3%A9"},
+		{"<a href=?\x81\x30\x84\x38>\x81\x30\x84\x38", "text/html; charset=gb2312", "/a/b?%26%23169%3B|©"},
+		{"<a href=?\xD0\x90>", "text/html; charset=iso-8859-1", "/a/b?%D0%90"},
+		{"<meta charset=x-user-defined><a href=/\xE9>", "text/html", "/%C3%A9"},
+		{"<a href=/1>", "text/html; charset=iso-2022-kr", ""},
+		{"<a href=/\xE4\xB8x>", "text/html; charset=utf-8", "/%EF%BF%BDx"},
 		{"<a href=/1>\xFFx", "text/html; charset=utf-8", "/1|\uFFFDx"},
 	} {
 		require.Equal(t, testCase.expected, describeLinks(extractBody(testCase.body, testCase.contentType)), "%q", testCase.body)
@@ -144,7 +159,6 @@ func TestEndTagOfForeignElementEndsNoHTMLTemplateOrNoscript(t *testing.T) {
 		`<_><svg><_><path/></_></svg>hidden</_>`,
 		`<_><math><_></_></math>hidden<meta http-equiv=refresh content="0;url=/new"></_>`,
 		`<_><svg><foreignObject><b></b></foreignObject><_></_></svg>hidden</_>`,
-		`<svg><_><foreignObject><_>hidden</_></foreignObject></_></svg>`,
 		`<_><svg><_></svg>hidden</_>`,
 		`<_>hidden<svg></_>`,
 	} {

@@ -20,28 +20,22 @@ type foreignElement struct {
 	isMathML bool
 	// containsHTML marks an integration point, whose children are HTML again.
 	containsHTML bool
-	// hasHTMLChild is set while a child that is an HTML element is open.
-	hasHTMLChild bool
 	// isHidden is set if this element or an ancestor is not rendered.
 	isHidden bool
 }
 
 func (e *foreignElement) isAnnotation() bool { return e.isMathML && e.name == "annotation-xml" }
 
-// isCurrentNodeForeign differs from isInForeignContent directly inside an integration point.
-func (s *foreignStack) isCurrentNodeForeign() bool {
-	return len(*s) > 0 && !(*s)[len(*s)-1].hasHTMLChild
-}
+// isInForeignContent is false directly inside an integration point.
+func (s *foreignStack) isInForeignContent() bool { return len(*s) > 0 && !(*s)[len(*s)-1].containsHTML }
 
-func (s *foreignStack) isInForeignContent() bool {
-	return s.isCurrentNodeForeign() && !(*s)[len(*s)-1].containsHTML
-}
+func (s *foreignStack) isInMathML() bool { return len(*s) > 0 && (*s)[len(*s)-1].isMathML }
 
 func (s *foreignStack) isHidden() bool { return len(*s) > 0 && (*s)[len(*s)-1].isHidden }
 
 // isForeignChild reports whether the start tag opens an element in the namespace of the current node, which is foreign.
 func (s *foreignStack) isForeignChild(tag *tokenizer) bool {
-	if !s.isCurrentNodeForeign() {
+	if len(*s) == 0 {
 		return false
 	}
 	switch parent := &(*s)[len(*s)-1]; {
@@ -63,12 +57,9 @@ func (s *foreignStack) pushElement(tag *tokenizer, isRoot bool) {
 	if !isRoot {
 		entry.isMathML = (*s)[len(*s)-1].isMathML
 	}
+	entry.isHidden = entry.isHidden || isHiddenForeignElement(entry.name)
 	switch entry.name {
-	case "title", "desc":
-		entry.containsHTML, entry.isHidden = !entry.isMathML, true
-	case "script", "style", "metadata":
-		entry.isHidden = true
-	case "foreignobject":
+	case "title", "desc", "foreignobject":
 		entry.containsHTML = !entry.isMathML
 	case "mi", "mo", "mn", "ms", "mtext":
 		entry.containsHTML = entry.isMathML
@@ -79,9 +70,13 @@ func (s *foreignStack) pushElement(tag *tokenizer, isRoot bool) {
 	*s = append(*s, entry)
 }
 
-// popElement closes the innermost element with name, and reports whether one has an index from minIndex on.
-func (s *foreignStack) popElement(name []byte, minIndex int) bool {
-	for index := len(*s) - 1; index >= minIndex; index-- {
+func isHiddenForeignElement(name string) bool {
+	return name == "title" || name == "desc" || name == "script" || name == "style" || name == "metadata"
+}
+
+// popElement closes the innermost element with name, and reports whether there is one.
+func (s *foreignStack) popElement(name []byte) bool {
+	for index := len(*s) - 1; index >= 0; index-- {
 		if (*s)[index].name == string(name) {
 			*s = (*s)[:index]
 			return true

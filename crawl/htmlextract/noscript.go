@@ -9,8 +9,6 @@ type noscriptContent struct {
 	// suffix is the document from the end tag on, until the tokenizer reaches it.
 	suffix                      []byte
 	templateDepth, foreignDepth int
-	// element is nil on a page without open elements.
-	element *openElement
 }
 
 // enterNoscript limits the tokenizer to the content of the element whose start tag it has read.
@@ -22,9 +20,6 @@ func (e *extractor) enterNoscript() {
 	length := findRawTextEnd(unread, atom.Noscript)
 	e.tokenizer.unread = unread[:length]
 	e.noscript = noscriptContent{isOpen: true, suffix: unread[length:], templateDepth: e.templateDepth, foreignDepth: len(e.foreign)}
-	if e.elements != nil {
-		e.noscript.element = e.elements.stack[len(e.elements.stack)-1]
-	}
 }
 
 // resumeAfterNoscript takes tokenEnd, and reports whether the document continues with the end tag of a noscript.
@@ -36,9 +31,6 @@ func (e *extractor) resumeAfterNoscript() bool {
 // leaveNoscript closes the elements that the content left open.
 func (e *extractor) leaveNoscript() {
 	if e.noscript.isOpen {
-		if element := e.noscript.element; element != nil && element.isOpen {
-			e.elements.closeElement(element.index)
-		}
 		e.templateDepth, e.foreign = e.noscript.templateDepth, e.foreign[:min(len(e.foreign), e.noscript.foreignDepth)]
 		e.noscript.isOpen = false
 	}

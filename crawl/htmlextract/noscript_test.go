@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 func TestUnclosedMarkupEndsWithItsNoscript(t *testing.T) {
@@ -31,7 +29,7 @@ func TestBlockInNoscriptClosesNoEnclosingElement(t *testing.T) {
 	const suffix = `</noscript><svg></span><script>"<a href=/script>"</script><a href=/1>`
 	require.Equal(t, "/1", describeLinks(extractBody(`<p><span><noscript>Enable scripts`+suffix, "")))
 	links := describeLinks(extractBody(`<p><span><noscript><p>Enable scripts</p>`+suffix, ""))
-	knownbug.ExpectFailure(t, "noscript-in-paragraph-keeps-svg-open", func(t require.TestingT) { require.Equal(t, "/1", links) })
+	require.Equal(t, "/1", links)
 }
 
 func TestNoscriptWithoutEndTagKeepsItsLinks(t *testing.T) {

@@ -37,36 +37,6 @@ func isEndTagOf(text []byte, element atom.Atom) bool {
 	return bytes.HasPrefix(text, []byte("/")) && hasTagName(text[1:], element.String())
 }
 
-// xmlSections has the delimiters of the parts of XML that contain no markup.
-var xmlSections = [...]struct{ start, end []byte }{{[]byte("<![CDATA["), []byte("]]>")}, {[]byte("<!--"), []byte("-->")}}
-
-// findXMLTextEnd is findRawTextEnd for XHTML, where an end tag counts only outside xmlSections. Since pages are
-// served as XHTML that are not well-formed, a section that does not end before the next of its kind starts is text.
-func findXMLTextEnd(text []byte, element atom.Atom) int {
-	for index := 0; ; {
-		offset := bytes.IndexByte(text[index:], '<')
-		if offset < 0 {
-			return len(text)
-		} else if index += offset; isEndTagOf(text[index+1:], element) {
-			return index
-		}
-		index += max(1, measureXMLSection(text[index:]))
-	}
-}
-
-// measureXMLSection returns the length of the terminated section that starts text, or zero.
-func measureXMLSection(text []byte) int {
-	for _, section := range xmlSections {
-		if content, isSection := bytes.CutPrefix(text, section.start); isSection {
-			content, _, _ = bytes.Cut(content, section.start)
-			if length := bytes.Index(content, section.end); length >= 0 {
-				return len(section.start) + length + len(section.end)
-			}
-		}
-	}
-	return 0
-}
-
 // skipEscapedScript skips the part of a script from "<!--" on, in which a nested script has its
 // own end tag.
 func skipEscapedScript(text []byte, index int) (end int) {

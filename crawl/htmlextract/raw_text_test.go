@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // scriptTransitions has the script data states of the HTML Standard: plain, escaped and double escaped.
@@ -68,6 +66,11 @@ func TestCDATAOfXHTMLMayContainItsStart(t *testing.T) {
 		return describeLinks(extractBody(document, "application/xhtml+xml"))
 	}
 	require.Equal(t, "/1", extractLinks("text"))
-	links := extractLinks("<![CDATA[")
-	knownbug.ExpectFailure(t, "xhtml-nested-section-marker-hides-links", func(t require.TestingT) { require.Equal(t, "/1", links) })
+	require.Equal(t, "/1", extractLinks("<![CDATA["))
+	require.Equal(t, "/1", extractLinks("</script><a href='/script'/><![CDATA["))
+}
+
+func TestUnterminatedCommentInScriptOfXHTMLHidesNoLink(t *testing.T) {
+	const document = `<script><!-- hide </script><a href="/1"/><script>while (a-- && count-->0);</script>`
+	require.Equal(t, "/1", describeLinks(extractBody(document, "application/xhtml+xml")))
 }

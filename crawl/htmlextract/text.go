@@ -123,8 +123,10 @@ const (
 )
 
 // isShort reports whether the page has text, but too little to identify it.
-func (h *textHasher) isShort() bool {
-	return h.digest == nil && len(h.pending.text) > 0 && len(h.pending.text) < minIdentifyingTextBytes
+func (h *textHasher) isShort() bool { return len(h.pending.text) > 0 && !h.isIdentifying() }
+
+func (h *textHasher) isIdentifying() bool {
+	return h.digest != nil || len(h.pending.text) >= minIdentifyingTextBytes
 }
 
 // addResource adds a title, an inline script or the URL of an embedded resource.

@@ -26,8 +26,8 @@ type tokenizer struct {
 	unread []byte
 	// allowsCDATA makes a CDATA section text, and not a comment.
 	allowsCDATA bool
-	// isXML selects findXMLTextEnd.
-	isXML bool
+	// xml is nil unless the document is XHTML.
+	xml *xmlDocument
 	// rawTextElement is set after the start tag of an element whose content is not markup, such
 	// as script. The user may clear it.
 	rawTextElement atom.Atom
@@ -35,6 +35,8 @@ type tokenizer struct {
 	// These describe the current tag. name is in lower case.
 	element          atom.Atom
 	name, attributes []byte
+	// node replaces attributes if the tag stands for an element of a tree.
+	node *html.Node
 	// These describe the current text.
 	text                           []byte
 	replacesNUL, decodesReferences bool
@@ -46,11 +48,9 @@ type tokenizer struct {
 func (t *tokenizer) readToken() tokenType {
 	if element := t.rawTextElement; element != 0 {
 		t.rawTextElement = 0
-		var length int
-		if t.isXML && element != atom.Plaintext {
-			length = findXMLTextEnd(t.unread, element)
-		} else {
-			length = findRawTextEnd(t.unread, element)
+		length := findRawTextEnd(t.unread, element)
+		if t.xml != nil && element != atom.Plaintext {
+			length = t.xml.correctTextEnd(t.unread, element, length)
 		}
 		if length > 0 {
 			t.replacesNUL, t.decodesReferences = true, element == atom.Textarea || element == atom.Title

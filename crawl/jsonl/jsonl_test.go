@@ -259,6 +259,21 @@ func TestLoneSurrogatesInHTMLStandForBytes(t *testing.T) {
 	}
 }
 
+func TestQueryInHTMLFieldHasDeclaredCharset(t *testing.T) {
+	for declaration, expectedQuery := range map[string]string{
+		"<meta CHARSET = windows-1251>":                                     "%EC",
+		"<meta http-equiv=content-type content='text/html;charset=koi8-r'>": "%CD",
+		"<?xml version='1.0' encoding='cp1251'?>":                           "%EC",
+		"<!-- <meta charset=windows-1251> -->":                              "%D0%BC",
+		"<meta charset=utf-16>":                                             "%D0%BC",
+		"":                                                                  "%D0%BC",
+	} {
+		change, _, err := ParseLine([]byte(linePrefix+`"html":"`+declaration+`<a href=//b.com/м?м>"}`), now)
+		require.NoError(t, err)
+		require.Equal(t, "https://b.com/%D0%BC?"+expectedQuery, change.Links[0].URL, declaration)
+	}
+}
+
 // Python holds a byte that is not UTF-8 as a lone surrogate.
 func TestLoneSurrogatesKeepURLsDistinct(t *testing.T) {
 	for escaped, expected := range map[string]string{

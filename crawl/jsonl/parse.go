@@ -361,7 +361,13 @@ func (p *Parser) buildChange(now time.Time) (crawl.Change, crawl.LinkStats, erro
 		}
 		return change, stats, nil
 	case fieldHTML:
-		stats = htmlextract.ExtractPage(&change, p.html, htmlextract.Options{MaxMemoryBytes: p.builder.MaxMemoryBytes, KeepsInvalidBytes: true})
+		stats, err = htmlextract.ExtractPage(&change, p.html, htmlextract.Options{
+			QueryCharset:   htmlextract.FindDeclaredCharset(p.html),
+			MaxMemoryBytes: p.builder.MaxMemoryBytes, KeepsInvalidBytes: true,
+		})
+		if err != nil {
+			return crawl.Change{}, stats, err
+		}
 	default:
 		stats = p.builder.BuildInPlace(&change)
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/crawl"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 func TestExportedTimesSurviveTruncationToMicroseconds(t *testing.T) {
@@ -61,14 +60,16 @@ func TestInvalidPrecisionFieldsAreRejected(t *testing.T) {
 	}
 }
 
-func TestRevisionsThatJQHasRoundedAreRejectedOrKeepTheirOrder(t *testing.T) {
-	// jq 1.6 prints this value for both 1767225600000000001 and 1767225600000000002.
-	const rounded = linePrefix + `"links":[],"revision":1767225600000000000,`
-	older, _, olderError := ParseLine([]byte(rounded+`"content_hash":"f0"}`), now)
-	newer, _, newerError := ParseLine([]byte(rounded+`"content_hash":"0f"}`), now)
-	knownbug.ExpectFailure(t, "jq-rounds-revision", func(t require.TestingT) {
-		if olderError == nil && newerError == nil {
-			require.Less(t, older.Revision, newer.Revision)
-		}
-	})
+// jq 1.6 prints one value for both 1767225600000000001 and 1767225600000000002. It is also the exact
+// time of a midnight in nanoseconds, so it must be accepted, and only a string keeps the order.
+func TestRevisionThatJQRoundsKeepsItsOrderAsDigits(t *testing.T) {
+	for field, expected := range map[string]int64{
+		`"revision":1767225600000000000`:          1767225600000000000,
+		`"revision_digits":"1767225600000000001"`: 1767225600000000001,
+		`"revision_digits":"1767225600000000002"`: 1767225600000000002,
+	} {
+		change, _, err := ParseLine([]byte(linePrefix+`"links":[],`+field+`}`), now)
+		require.NoError(t, err)
+		require.Equal(t, expected, change.Revision)
+	}
 }

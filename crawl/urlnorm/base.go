@@ -5,7 +5,8 @@ import (
 	"strings"
 
 	whatwg "github.com/nlnwa/whatwg-url/url"
-	"golang.org/x/text/encoding"
+
+	"github.com/cutwater/cutwater/crawl/charset"
 )
 
 // maxReferenceBytes bounds the input of the full parser, which needs memory
@@ -29,7 +30,7 @@ type Base struct {
 	// parsedText is the serialization of parsed.
 	parsedText   string
 	parserCost   int64
-	queryCharset encoding.Encoding
+	queryCharset *charset.Charset
 	// lastOrigin is that of the last normal reference. Most links of a page share one.
 	lastOrigin string
 }
@@ -37,8 +38,8 @@ type Base struct {
 // NewBase returns the Base for normalizedURL. queryCharset is the charset of
 // the document, in which non-ASCII characters of queries are encoded; nil means
 // UTF-8. Paths are always encoded in UTF-8.
-func NewBase(normalizedURL string, queryCharset encoding.Encoding) *Base {
-	return &Base{url: normalizedURL, queryCharset: queryCharset}
+func NewBase(normalizedURL string, queryCharset *charset.Charset) *Base {
+	return &Base{url: normalizedURL, queryCharset: queryCharset.GetOutputCharset()}
 }
 
 // Resolve returns the normal form of reference, an absolute or relative URL.

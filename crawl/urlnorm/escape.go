@@ -7,7 +7,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"golang.org/x/text/encoding"
+	"github.com/cutwater/cutwater/crawl/charset"
 )
 
 // decodeEscape decodes the percent escape at the start of text, if there is one.
@@ -117,44 +117,26 @@ func replaceLoneSurrogates(jsonText []byte, replace func(code uint64) []byte) []
 	})
 }
 
+// ignoredWhitespace removes the characters that the URL parser ignores anywhere in a reference.
+var ignoredWhitespace = strings.NewReplacer("\t", "", "\n", "", "\r", "")
+
 // encodeQuery percent-encodes the non-ASCII characters in the query of
-// reference, which has no fragment, in charset. As in a browser, a character
-// that charset lacks becomes an escaped numeric character reference.
-func encodeQuery(reference string, charset encoding.Encoding) string {
+// reference, which has no fragment, in queryCharset. As in a browser, a character
+// that queryCharset lacks becomes an escaped numeric character reference.
+func encodeQuery(reference string, queryCharset *charset.Charset) string {
 	path, query, _ := strings.Cut(reference, "?")
 	if !strings.ContainsFunc(query, isNonASCII) {
 		return reference
 	}
-	encoder := charset.NewEncoder()
+	// trimReference keeps the "#" that follows a final space.
+	query = strings.TrimSuffix(query, "#")
 	buffer := []byte(path + "?")
-	for query != "" {
-		if query[0] < utf8.RuneSelf {
-			buffer, query = append(buffer, query[0]), query[1:]
-			continue
+	for _, value := range queryCharset.Encode(ignoredWhitespace.Replace(query), "%26%23", "%3B") {
+		if value <= ' ' || value == '#' || value >= utf8.RuneSelf {
+			buffer = appendEscape(buffer, value)
+		} else {
+			buffer = append(buffer, value) // The parser escapes the others that need it.
 		}
-		// A stateful charset shifts once for a run of characters, not for each.
-		end := strings.IndexFunc(query, func(character rune) bool {
-			_, err := encoder.String(string(character))
-			return !isNonASCII(character) || err != nil
-		})
-		if end == 0 {
-			character, size := utf8.DecodeRuneInString(query)
-			buffer = append(buffer, "%26%23"+strconv.Itoa(int(character))+"%3B"...)
-			query = query[size:]
-			continue
-		}
-		if end < 0 {
-			end = len(query)
-		}
-		encoded, _ := encoder.String(query[:end]) // Each character was checked above.
-		for _, value := range []byte(encoded) {
-			if byteClasses[value]&classQuery != 0 {
-				buffer = append(buffer, value)
-			} else {
-				buffer = appendEscape(buffer, value)
-			}
-		}
-		query = query[end:]
 	}
 	return string(buffer)
 }

@@ -8,11 +8,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/charmap"
-	"golang.org/x/text/encoding/japanese"
-	"golang.org/x/text/encoding/simplifiedchinese"
 	"pgregory.net/rapid"
+
+	"github.com/cutwater/cutwater/crawl/charset"
 )
 
 const pageURL = "https://example.com/a/b"
@@ -86,14 +84,18 @@ func TestGetHost(t *testing.T) {
 
 func TestQueryCharset(t *testing.T) {
 	for _, testCase := range []struct {
-		charset             encoding.Encoding
-		reference, expected string
+		label, reference, expected string
 	}{
-		{simplifiedchinese.GBK, "/中?q=中#中", "/%E4%B8%AD?q=%D6%D0"},
-		{charmap.Windows1252, "/?a=é中é&b", "/?a=%E9%26%2320013%3B%E9&b"},
-		{japanese.ISO2022JP, "/?１あ", "/?%1B$B%231$%22%1B(B"},
+		{"gbk", "/中?q=中#中", "/%E4%B8%AD?q=%D6%D0"},
+		{"windows-1252", "/?a=é中é&b", "/?a=%E9%26%2320013%3B%E9&b"},
+		{"windows-1252", "/?\u0090'\" #top", "/?%90%27%22%20"},
+		{"shift_jis", "/?¥表", "/?\\%95\\"},
+		{"iso-2022-jp", "/?１\nあ", "/?%1B$B%231$%22%1B(B"},
+		{"iso-2022-jp", "/?¥aé~", "/?%1B(J\\a%26%23233%3B%1B(B~"},
+		{"utf-16le", "/?é", "/?%C3%A9"},
 	} {
-		actual, err := NewBase(pageURL, testCase.charset).Resolve(testCase.reference)
+		queryCharset, _ := charset.Find(testCase.label)
+		actual, err := NewBase(pageURL, queryCharset).Resolve(testCase.reference)
 		require.NoError(t, err)
 		require.Equal(t, "https://example.com"+testCase.expected, actual)
 	}

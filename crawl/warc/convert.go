@@ -1,6 +1,7 @@
 package warc
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"strings"
@@ -202,21 +203,22 @@ func (c *Converter) convertPage(change *crawl.Change, capture *capture) (Result,
 		return Result{}, newBodyLengthRejection()
 	}
 	contentType := response.detectContentType()
+	var extractError error
 	err := c.withDecodedBody(response, capture.isTruncated(), func(body []byte) {
 		document, queryCharset := htmlextract.DecodeDocument(body, contentType)
 		result.isFragment = isFragment(document)
-		result.LinkStats = htmlextract.ExtractPage(change, document, htmlextract.Options{
-			QueryCharset:      queryCharset,
-			Robots:            response.parseRobots(),
-			Canonical:         response.parseCanonical(change.URL),
-			XHTML:             getMediaType(contentType) == xhtmlMediaType,
-			Refresh:           response.header.getValue("Refresh"),
-			AllowSelfRedirect: true,
+		result.LinkStats, extractError = htmlextract.ExtractPage(change, document, htmlextract.Options{
+			QueryCharset:        queryCharset,
+			Robots:              response.parseRobots(),
+			Canonical:           response.parseCanonical(change.URL),
+			XHTML:               getMediaType(contentType) == xhtmlMediaType,
+			Refresh:             response.header.getValue("Refresh"),
+			DetectsSelfRedirect: true,
 		})
 	})
 	if errors.Is(err, errIncompleteBody) {
 		return Result{SkipReason: SkipIncomplete}, nil
-	} else if err != nil {
+	} else if err := cmp.Or(err, extractError); err != nil {
 		return Result{}, err
 	}
 	capture.markTruncation(change)

@@ -106,11 +106,15 @@ func TestPageCutAtSizeLimitIsTruncatedAndInNoCluster(t *testing.T) {
 
 func TestRefreshAndSelfRedirects(t *testing.T) {
 	const meta = `<meta http-equiv=refresh content="0; url=/meta">`
+	const selfMeta = `<meta http-equiv=refresh content="0; url=#top">`
 	for block, expected := range map[string]string{
 		htmlHeader + "\r\n" + meta + pageBody:                          "redirect /meta",
 		htmlHeader + "Refresh: 0; url=/header\r\n\r\n" + meta:          "redirect /header",
 		htmlHeader + "Refresh: 3; url=/header\r\n\r\n" + pageBody:      pageResult,
-		htmlHeader + "Refresh: 0; url=b\r\n\r\n" + pageBody:            SkipSelfRedirect,
+		htmlHeader + "Refresh: 0; url=b\r\n\r\n" + pageBody:            pageResult,
+		htmlHeader + "\r\n" + selfMeta + pageBody:                      pageResult,
+		htmlHeader + "\r\n" + selfMeta + strings.Repeat("text ", 40):   "live",
+		htmlHeader + "\r\n" + selfMeta + "Moved <a href=b>here</a>":    SkipSelfRedirect,
 		"HTTP/1.1 301\r\nLocation: https://EXAMPLE.com./a/%62\r\n\r\n": SkipSelfRedirect,
 	} {
 		require.Equal(t, expected, convertText(formatRecord(pageFields, block)), block)

@@ -103,7 +103,7 @@ func convertWATPage(change *crawl.Change, capture *capture) (Result, error) {
 	if err != nil {
 		return Result{}, newWATRejection(err)
 	}
-	if head.refresh.Target != "" {
+	if head.refresh.Target != "" && head.refresh.Target != change.URL {
 		change.Kind, change.RedirectTo = crawl.KindRedirect, head.refresh.Target
 		return Result{Change: change}, nil
 	}
@@ -113,6 +113,10 @@ func convertWATPage(change *crawl.Change, capture *capture) (Result, error) {
 	stats, err := page.extractLinks(change, head)
 	if err != nil {
 		return Result{}, newWATRejection(err)
+	}
+	// An envelope has no text, so only its links tell a page from a redirect to another spelling of its URL.
+	if head.refresh.Target != "" && len(change.Links) == 0 {
+		return Result{SkipReason: SkipSelfRedirect}, nil
 	}
 	if response.bodyLength != 0 && len(capture.payloadDigest) <= crawl.MaxContentHashBytes && utf8.ValidString(capture.payloadDigest) {
 		change.ContentHash = capture.payloadDigest

@@ -19,3 +19,5 @@
 **Tests.** `TestExportedRevisionIsRejectedOnlyIfItWasRounded`. `TestRevisionsThatJQHasRoundedAreRejectedOrKeepTheirOrder` is marked as expected to fail.
 
 **Cost.** About 40 bytes in such a line. A program that changes an exported revision to exactly its rounded form must remove the string.
+
+**Closed** in v0.6.0 as a limit, since no program can fix it. jq 1.6 turns the revisions 1767225600000000001 and 1767225600000000002 into 1767225600000000000. That is also the exact time of a midnight in nanoseconds, which a crawler may send, so the rounded line is, byte for byte, a valid line. The order of the two originals is in neither. Rejecting every integer that jq could have printed would reject such valid revisions at random. `TestRevisionThatJQRoundsKeepsItsOrderAsDigits` checks the field that survives jq.

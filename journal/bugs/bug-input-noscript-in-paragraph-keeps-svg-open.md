@@ -9,3 +9,5 @@
 **Status.** Open, and no fix was tried. The `noscript` entry could end every scope, and be a marker among the formatting elements.
 
 **Test.** `TestBlockInNoscriptClosesNoEnclosingElement` is marked as expected to fail.
+
+**Closed** in v0.6.0 by [the library's tree](../decisions/html-tree-from-library.md).

@@ -9,3 +9,5 @@
 **Status.** Open, and no fix was tried. The earlier fix stays, since its bug needed only an ordinary comment later in the page. A section could count as unterminated only if the element's end tag also precedes the next start.
 
 **Test.** `TestCDATAOfXHTMLMayContainItsStart` is marked as expected to fail.
+
+**Fixed** in v0.6.0. The reader guessed for each section whether it was terminated. It now has no rule of its own: a well-formed page has the scripts of XML, and any other those of HTML. `encoding/xml` decides, once for a page, and only if the two readings differ. A comment that is well-formed and spans two scripts hides the links between them in browsers too. The tests are `TestCDATAOfXHTMLMayContainItsStart` and `TestUnterminatedCommentInScriptOfXHTMLHidesNoLink`.

@@ -19,3 +19,5 @@
 | Unmatched end tags of blocks, which the limit never covered | 20 s | 20 s |
 
 **Still open,** under the same name. The stack has 512 elements. A page that nests deeper, and then closes an evicted element around an unclosed `svg`, leaves the `svg` open. `TestEndTagOfEvictedAncestorEndsSVG` is expected to fail. An unbounded stack was rejected without being built: at about 100 bytes an element, one page could take 2 GB.
+
+**Closed** in v0.6.0 by [the library's tree](../decisions/html-tree-from-library.md).

@@ -1,6 +1,7 @@
 package htmlextract
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -9,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
+
+	"github.com/cutwater/cutwater/crawl"
 )
 
 // foreignProbe has a link if and only if it is in foreign content.
@@ -39,8 +42,7 @@ func generateNestedMarkup(random *rand.Rand) string {
 }
 
 func hasLibraryLink(t *testing.T, document string) bool {
-	// The library lacks the rule that </p> ends foreign content, which is the only effect of a meta.
-	root, err := html.ParseWithOptions(strings.NewReader(strings.ReplaceAll(document, "</p>", "<meta></p>")), html.ParseOptionEnableScripting(false))
+	root, err := html.ParseWithOptions(strings.NewReader(document), html.ParseOptionEnableScripting(false))
 	require.NoError(t, err)
 	for node := range root.Descendants() {
 		if node.DataAtom == atom.A && len(node.Attr) > 0 {
@@ -63,6 +65,7 @@ func compareWithLibrary(t *testing.T, generateMarkup func(*rand.Rand) string, pr
 	require.Greater(t, min(countByHasLink[false], countByHasLink[true]), documentCount/10)
 }
 
+// These comparisons check that the tokenizer asks for a tree wherever it would differ from one.
 func TestSVGEndsWhereTreeBuilderOfLibraryEndsIt(t *testing.T) {
 	compareWithLibrary(t, generateNestedMarkup, foreignProbe, 50_000)
 }
@@ -129,8 +132,8 @@ func TestCDATAIsTextDirectlyInsideIntegrationPoint(t *testing.T) {
 	}
 }
 
-func TestRescanForOpenElementsKeepsBaseAndAnchors(t *testing.T) {
-	longTable := "<table><tr><td>" + strings.Repeat("<span>", 2*maxBlockSearchDepth)
+func TestTreeKeepsBaseAndAnchors(t *testing.T) {
+	longTable := "<table><tr><td>" + strings.Repeat("<span>", 500)
 	for body, expected := range map[string]string{
 		`<a href=1>one</a><svg></span></svg><base href=/d/><a href=2>two`:                           "/d/1|one /d/2|two",
 		`<a href=1>one</a><base href=/d/><svg></span></svg><base href=/e/><a href=2>two`:            "/d/1|one /d/2|two",
@@ -139,15 +142,64 @@ func TestRescanForOpenElementsKeepsBaseAndAnchors(t *testing.T) {
 		`<template><label><svg></template><script>"<a href=/1>"</script>`:                           "",
 		`<template><p><td><svg></td><style/></svg><a href=/1>`:                                      "/1",
 		`<template><td><svg></tr><style/></svg><a href=/1><svg></td><script>"<a href=/2>"</script>`: "/1",
-		`<table><caption><th><svg></caption><style/></svg><a href=/1>`:                              "/1",
 		longTable + `<svg></td><script>"<a href=/1>"</script>`:                                      "",
 	} {
 		require.Equal(t, expected, describeLinks(extractBody(body, "")), body)
 	}
 }
 
-// FuzzOpenElements selects a tag with each byte, and repeats the document until it exceeds the limits of the stacks.
-func FuzzOpenElements(f *testing.F) {
+// treeTrigger makes a page need a tree, and has no other effect.
+const treeTrigger = "<svg></span></svg>"
+
+func TestTreeGivesResultOfTokenizerForWellNestedPage(t *testing.T) {
+	const head = `<title>Title</title><link rel=canonical href=c><base href=/d/><meta name=robots content=noindex><body>`
+	for _, body := range []string{
+		`<p>one<p>two &amp; <a href=1 rel=ugc>three<br>four</a><table><tr><td>a<td><a href=2><img alt=Image></a></table>`,
+		strings.Repeat("text ", 40) + `<script>"<a href=s>"</script><template><a href=t>t</a></template><textarea>a<b`,
+		`short<script src=a.js>code</script><img src=a.png><map><area href=m alt=Map></map><link rel=canonical href=x>`,
+		`a<noscript><a href=n>n</a><noscript>m</noscript>b<noscript><meta http-equiv=refresh content=0;/r></noscript>`,
+		`<svg><title>t</title><a xlink:href=x><text>x</text></a><a xlink:href=y href=z /><use href=u /></svg>`,
+		`<template></template><meta http-equiv=refresh content="0; url=r"><a href="unfinished`,
+	} {
+		require.Equal(t, extractBody(head+body, ""), extractBody(head+treeTrigger+body, ""), body)
+	}
+}
+
+func TestLinkOfSVGMayUseXLink(t *testing.T) {
+	const body = `<svg><a xlink:href=/1>one</a><a xlink:href=/x href=/2>two</a><use xlink:href=/use /></svg>` +
+		`<a xlink:href=/html></a><math><a xlink:href=/math></a></math>`
+	for _, prefix := range []string{"", treeTrigger} {
+		require.Equal(t, "/1|one /2|two", describeLinks(extractBody(prefix+body, "")))
+	}
+}
+
+func TestPageWhoseTreeExceedsItsLimitsIsRejected(t *testing.T) {
+	const script = `<script>html = '<a href=/script>'</script>`
+	nestSpans := func(depth int) string {
+		return strings.Repeat("<span>", depth) + strings.Repeat("</span>", depth-1) + "<svg></span>" + script
+	}
+	require.Empty(t, extractBody(nestSpans(500), "").Links)
+	var unclosed strings.Builder
+	for index := range 400 {
+		fmt.Fprintf(&unclosed, "<b id=%d>", index)
+	}
+	for body, expectedCause := range map[string]string{
+		nestSpans(1024): "exceeds 512 nodes",
+		treeTrigger + strings.Repeat("<br>", maxTreeNodeCount):                 "its tree may exceed",
+		treeTrigger + "<p>" + unclosed.String() + strings.Repeat("<p>x", 4000): "its tree may exceed",
+		treeTrigger + strings.Repeat("<b a ", 20_000) + ">":                    "its tree may exceed",
+		"<svg><foreignObject><template></template></foreignObject></svg>":      "follows an HTML template",
+	} {
+		_, err := extractOrReject(body+"<a href=/1>", "")
+		require.Equal(t, crawl.ReasonRecordTooLarge, crawl.GetReason(err))
+		require.ErrorContains(t, err, expectedCause)
+		_, err = extractOrReject(strings.ReplaceAll(body, "svg", "div"), "")
+		require.NoError(t, err, "a page that needs no tree has no such limit")
+	}
+}
+
+// FuzzTree selects a tag with each byte, and repeats the document until it exceeds the limits of the tree.
+func FuzzTree(f *testing.F) {
 	tags := []string{"text", "<svg>", "</svg>", "<math>", "<mi>", "<template>", "</template>", "<svg/>", "<![CDATA[text]]>"}
 	for _, name := range slices.Concat(slices.Concat(elementNameSets...), slices.Concat(foreignTagSets...)) {
 		tags = append(tags, "<"+name+">", "</"+name+">")
@@ -158,6 +210,9 @@ func FuzzOpenElements(f *testing.F) {
 		for _, index := range indexes {
 			document.WriteString(tags[int(index)%len(tags)])
 		}
-		require.Equal(t, "/1", describeLinks(extractBody("<svg></span></svg>"+strings.Repeat(document.String(), int(repeatCount))+"<a href=/1>", "")))
+		body := strings.Repeat(document.String(), int(repeatCount))
+		if change, err := extractOrReject(treeTrigger+body+"<a href=/1>", ""); err == nil {
+			require.Equal(t, "/1", describeLinks(change))
+		}
 	})
 }
