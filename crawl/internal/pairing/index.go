@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -19,29 +20,29 @@ import (
 const maxIndexMemoryBytes = 16 << 20
 
 // Index has the unlinked records of a whole input. Its results do not depend on the order in which
-// they are added, and all must be added before the first call of FindRequest. It is safe for
-// concurrent use.
+// they are added, and all must be added before FindRequest gets a response that no ID links. It is
+// safe for concurrent use.
 type Index struct {
 	// table maps keys to summaries.
 	table tempfile.Table
 	// log has the added records. Matching them needs all IDs, so it waits for FindRequest.
-	log       tempfile.Spool
-	matchOnce sync.Once
-	// matchError is the result of matchOnce.
-	matchError error
+	log tempfile.Spool
+	// matchOnce calls matchRecords the first time, and returns its result.
+	matchOnce func() error
+	// hasUnreadRequests reports that some input may hide requests.
+	hasUnreadRequests atomic.Bool
 
 	// mutex guards the fields below, and makes each update of a summary atomic.
 	mutex                     sync.Mutex
 	encoder                   *gob.Encoder
 	recordCount, requestCount int
-	hasUnreadRequests         bool
 }
 
 // NewIndex returns an empty Index. It also moves to temporary files once sharedMemory, which may be
 // nil, is exhausted. Close frees those files.
 func NewIndex(sharedMemory *semaphore.Weighted) *Index {
 	index := &Index{table: tempfile.Table{MaxMemoryBytes: maxIndexMemoryBytes, SharedMemory: sharedMemory}}
-	index.encoder = gob.NewEncoder(&index.log)
+	index.encoder, index.matchOnce = gob.NewEncoder(&index.log), sync.OnceValue(index.matchRecords)
 	return index
 }
 
@@ -76,7 +77,7 @@ func (x *Index) AddUnlinked(exchange *warc.Exchange) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if exchange.Role == warc.RoleUnreadInput {
-		x.hasUnreadRequests = true
+		x.hasUnreadRequests.Store(true)
 		return
 	}
 	if exchange.Role == warc.RoleRequest {
@@ -91,8 +92,7 @@ func (x *Index) AddRequestIDs(request *warc.Exchange) {
 	x.addSummary(summary{Kinds: request.Request}, listIDKeys(request)...)
 }
 
-// FindLinkedRequest returns the kinds of the requests that an ID links to response, or zero. Unlike
-// FindRequest, it may be called while records are added.
+// FindLinkedRequest returns the kinds of the requests that an ID links to response, or zero.
 func (x *Index) FindLinkedRequest(response *warc.Exchange) warc.RequestKinds {
 	return x.loadSummary(listIDKeys(response)...).Kinds
 }
@@ -101,12 +101,13 @@ func (x *Index) FindLinkedRequest(response *warc.Exchange) warc.RequestKinds {
 // may answer. If assumesGET is set, it returns the kind that invalidates least among those of an
 // exact reference.
 func (x *Index) FindRequest(response *warc.Exchange, assumesGET bool) (warc.RequestKinds, error) {
-	x.matchOnce.Do(func() { x.matchError = x.matchRecords() })
 	referencedKinds, otherKinds := x.FindLinkedRequest(response), warc.RequestKinds(0)
+	var matchError error
 	if referencedKinds == 0 {
+		matchError = x.matchOnce()
 		referencedKinds, otherKinds = x.findByURL(response)
 	}
-	err := cmp.Or(x.matchError, x.table.GetError())
+	err := cmp.Or(matchError, x.table.GetError())
 	if assumesGET {
 		return referencedKinds & -referencedKinds, err // The lowest bit.
 	}
@@ -131,7 +132,7 @@ func (x *Index) findByURL(response *warc.Exchange) (referencedKinds, otherKinds 
 		})
 	if !hasPossibleRequest && response.ExpectsRequest {
 		otherKinds |= warc.RequestMissing
-	} else if !hasPossibleRequest && x.hasUnreadRequests {
+	} else if !hasPossibleRequest && x.hasUnreadRequests.Load() {
 		otherKinds |= warc.RequestUnread
 	}
 	return warc.RequestPage, otherKinds | sameDate.Kinds

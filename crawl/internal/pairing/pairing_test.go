@@ -134,6 +134,20 @@ func TestAssumedGETYieldsToRecordedMethod(t *testing.T) {
 	}
 }
 
+// A file asks for its linked responses while a pipe still adds records.
+func TestLinkedResponseLeavesIndexOpenForLaterRequests(t *testing.T) {
+	index := NewIndex(nil)
+	defer index.Close()
+	exchanges := parseExchanges(t, "GET =a, - >a, POST /b, - /b")
+	for _, pair := range [][]*warc.Exchange{exchanges[:2], exchanges[2:]} {
+		index.AddUnlinked(pair[0])
+		index.AddUnlinked(pair[1])
+		kinds, err := index.FindRequest(pair[1], false)
+		require.NoError(t, err)
+		require.Equal(t, pair[0].Request, kinds)
+	}
+}
+
 // Fetches overlap and fail, and each is written in either order. A response that fills the window
 // is linked through the Index.
 func TestRandomCrawlCommitsOnlyResponsesToGET(t *testing.T) {
