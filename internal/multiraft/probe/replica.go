@@ -143,6 +143,9 @@ func (r *Replica) CountLeaderSilence() uint64 {
 	return r.leaderSilenceTicks
 }
 
+// GetLeaderSilence returns the ticks since the leader's last message.
+func (r *Replica) GetLeaderSilence() uint64 { return r.leaderSilenceTicks }
+
 // ResetLeaderSilence notes an append or a heartbeat of the present leader.
 func (r *Replica) ResetLeaderSilence() { r.leaderSilenceTicks = 0 }
 

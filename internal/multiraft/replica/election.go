@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/protocol/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -147,6 +148,27 @@ func (e *election) forgetLeader(leaderID uint64) {
 	// The error is for a replica that is not a follower.
 	_ = e.node.ForgetLeader()
 	e.campaignTicks = electionTicks + campaignSpacingTicks*e.getSuccessorRank(leaderID)
+}
+
+// joinElection takes another follower's pre-vote before Raft does, so that the election waits for no tick.
+//
+// The followers' ticks are not aligned, so this one may be just short of its leader timeout. It forgets the
+// leader already, once Raft's lease would have expired. If its log is the longer, the sender cannot get its
+// vote, and it campaigns at once instead of in its turn. The registry admits only one of several that do so.
+func (e *election) joinElection(preVote *pb.RaftMessage) {
+	status := e.node.BasicStatus()
+	if status.RaftState != raft.StateFollower {
+		return
+	}
+	if status.Lead != raft.None && e.probe.GetLeaderSilence() >= electionTicks {
+		e.forgetLeader(status.Lead)
+	}
+	senderPosition := raftlog.Position{Term: preVote.LogTerm, Index: preVote.Index}
+	if e.config.HasRegistry && e.campaignTicks > electionTicks && !senderPosition.IsAtLeast(e.log.GetLastPosition()) &&
+		e.node.BasicStatus().Lead == raft.None {
+		e.campaignTicks = electionTicks
+		_ = e.node.Campaign()
+	}
 }
 
 // postponeCampaign notes a message that shows a leader, or an election under way.

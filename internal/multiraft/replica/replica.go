@@ -211,6 +211,9 @@ func (r *Replica) Step(fromNodeID uint64, message *pb.RaftMessage) {
 		}
 		return
 	}
+	if message.Type == int32(raftpb.MsgPreVote) && r.recovery.IsCaughtUp() {
+		r.election.joinElection(message)
+	}
 	r.receiveRounds(message)
 	r.droppedAppends.forgetStalledLeader(r.node, message)
 	r.receiveSnapshotRequest(message)

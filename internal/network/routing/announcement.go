@@ -37,46 +37,78 @@ func (r *Router) WatchAnnouncements(notify func(*pb.LeaderAnnouncement)) (stop f
 }
 
 func (r *Router) receiveAnnouncement(message *pb.LeaderAnnouncement) {
-	r.learnAnnouncement(message)
+	if announced := r.learnAnnouncement(message); announced != nil {
+		for _, store := range r.listMemberClients(announced.shard.Membership) {
+			store.redirectPending(func(e *exchange) bool { return e.route == announced })
+		}
+	}
 	for notify := range r.announcementWatchers.Range {
 		(*notify.(*func(*pb.LeaderAnnouncement)))(message)
 	}
 }
 
-func (r *Router) learnAnnouncement(message *pb.LeaderAnnouncement) {
+// learnAnnouncement returns the route that message has updated, or nil.
+func (r *Router) learnAnnouncement(message *pb.LeaderAnnouncement) *route {
+	cached := r.findCachedRoute(message.ShardStart)
+	if cached == nil || cached.shard.Id != message.ShardId {
+		return nil
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	_, cached := r.shards.Find(message.ShardStart)
-	if cached == nil || cached.shard.Id != message.ShardId {
-		return
+	if last := cached.getAnnouncement(); last != nil && last.term >= message.Term {
+		return nil
 	}
-	if last := cached.getAnnouncement(); last == nil || last.term < message.Term {
-		cached.announcement.Store(&announcement{message.NodeId, message.Term, time.Now()})
-		cached.leaderNodeID.Store(message.NodeId)
-	}
+	cached.announcement.Store(&announcement{message.NodeId, message.Term, time.Now()})
+	cached.leaderNodeID.Store(message.NodeId)
+	return cached
 }
 
-// redirectPending runs at each silence check. It fails the requests whose shards another store leads.
-func (c *storeClient) redirectPending(stream *storeStream) {
-	var overdue []*pb.Membership
-	c.mutex.Lock()
-	for id, e := range stream.pending {
-		if e.route == nil {
-			continue
+// listMemberClients returns the clients that may have requests for a shard's leader.
+func (r *Router) listMemberClients(membership *pb.Membership) (clients []*storeClient) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	for _, member := range membership.Members {
+		address := r.GetDirectory().Stores[member.NodeId].GetAddress()
+		for _, key := range []storeClientKey{{address: address}, {address: address, isRenewal: true}} {
+			if store := r.stores[key]; store != nil {
+				clients = append(clients, store)
+			}
 		}
-		if e.checkCount++; e.checkCount < overdueCheckCount {
+	}
+	return clients
+}
+
+// redirectPending fails the selected requests whose shards another store has announced that it leads.
+// isSelected is called with the mutex held, and only for requests that have a route.
+func (c *storeClient) redirectPending(isSelected func(*exchange) bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.stream == nil {
+		return
+	}
+	for id, e := range c.stream.pending {
+		if e.route == nil || !isSelected(e) {
 			continue
 		}
 		if last := e.route.getAnnouncement(); last != nil && last.nodeID != e.nodeID {
 			e.route.leaderNodeID.CompareAndSwap(e.nodeID, last.nodeID)
-			delete(stream.pending, id)
+			delete(c.stream.pending, id)
 			e.finish(nil, errLeaderReplaced)
-		} else if e.checkCount == overdueCheckCount {
-			overdue = append(overdue, e.route.shard.Membership)
 		}
 	}
-	c.countUnanswered(stream)
-	c.mutex.Unlock()
+	c.countUnanswered(c.stream)
+}
+
+// redirectOverdue runs at each silence check. It covers the requests that an outdated hint has sent to the
+// former leader after the announcement, and opens the streams on which a successor can announce itself.
+func (c *storeClient) redirectOverdue() {
+	var overdue []*pb.Membership
+	c.redirectPending(func(e *exchange) bool {
+		if e.checkCount++; e.checkCount == overdueCheckCount {
+			overdue = append(overdue, e.route.shard.Membership)
+		}
+		return e.checkCount >= overdueCheckCount
+	})
 	for _, membership := range overdue {
 		for _, member := range membership.Members {
 			c.router.openStream(member.NodeId)

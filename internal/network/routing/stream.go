@@ -318,7 +318,7 @@ func (c *storeClient) enforceIdleTimeout(stream *storeStream) {
 		if rpc.Sleep(stream.ctx, delay) != nil {
 			return
 		}
-		c.redirectPending(stream)
+		c.redirectOverdue()
 		c.mutex.Lock()
 		for _, e := range stream.pending {
 			e.dropIfAbandoned()

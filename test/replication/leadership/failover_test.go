@@ -10,6 +10,7 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/internal/protocol/timing"
+	"github.com/cutwater/cutwater/proto/pb"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -53,5 +54,32 @@ func TestCommitsResumeSoonAfterTwoAdjacentCoordinatorsAreCutOff(t *testing.T) {
 		startTime := time.Now()
 		require.NoError(t, f.CallRow("b", prewrite))
 		require.Less(t, time.Since(startTime), 2*timing.CoordinatorCallTimeout)
+	})
+}
+
+// Failure: a pending request leaves the silent leader only at the client's next check of its stream.
+func TestPendingRequestFollowsAnnouncementAtOnce(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		network := new(memnet.Network)
+		f := fixture.Start(t, clustertest.Options{Network: network})
+		f.SetCell("a", "before")
+		f.Router.StartWarmUp()
+		require.NoError(t, f.CallRow("a", fixture.NewRead("a", 0)))
+		leader := f.FindLeader(fixture.FirstShardID, f.StoreNodes)
+		silent, silentID := []string{leader.Name}, f.GetStoreID(leader)
+		all := append(listNames(slices.Concat(f.CoordinatorNodes, f.StoreNodes)), "client")
+		announcementTimes := make(chan time.Time, 1)
+		defer f.Router.WatchAnnouncements(func(announcement *pb.LeaderAnnouncement) {
+			if announcement.NodeId != silentID {
+				select {
+				case announcementTimes <- time.Now():
+				default:
+				}
+			}
+		})()
+		defer network.Block(silent, all)()
+		defer network.Block(all, silent)()
+		require.NoError(t, f.CallRow("a", fixture.NewRead("a", 0)))
+		require.Less(t, time.Since(<-announcementTimes), 20*time.Millisecond)
 	})
 }
