@@ -37,18 +37,12 @@ func (r *Router) RegisterCommits(ctx context.Context, request *pb.RegisterCommit
 // registerThroughRelay returns nil if there is no relay to use, or if it has failed.
 func (r *Router) registerThroughRelay(ctx context.Context, registrations []*pb.CommitRegistration) *pb.RegisterCommitsResponse {
 	r.registryRelays.updateList(r.relays.getList())
-	relay := r.registryRelays.selectRelay(r.dialOptions)
-	if relay == nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, r.registryRelays.getTimeout())
-	defer cancel()
-	startTime := time.Now()
-	response, err := pb.NewRegistryRelayClient(relay.connection).RelayRegistrations(ctx, &pb.RelayRegistrationsRequest{
-		Registrations: registrations, RelayNodeId: relay.NodeId, CoordinatorListHash: r.coordinators.listHash,
-	})
-	r.registryRelays.recordResult(relay, time.Since(startTime), err)
-	return response
+	return callRelay(ctx, &r.registryRelays,
+		func(ctx context.Context, relay *relayConnection, _ bool) (*pb.RegisterCommitsResponse, error) {
+			return pb.NewRegistryRelayClient(relay.connection).RelayRegistrations(ctx, &pb.RelayRegistrationsRequest{
+				Registrations: registrations, RelayNodeId: relay.NodeId, CoordinatorListHash: r.coordinators.listHash,
+			})
+		})
 }
 
 func hashAddresses(addresses []string) uint64 {

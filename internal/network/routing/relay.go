@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"context"
 	"hash/maphash"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,10 @@ import (
 const (
 	// relayTimeout is how long a relay has to answer before the oracle is asked.
 	relayTimeout = 200 * time.Millisecond
+	// A request also goes to a spare relay once it has waited minHedgeDelay longer than hedgeLatencyFactor
+	// times the last one. If the oracle is slow, the requests are thus not all doubled.
+	minHedgeDelay      = 10 * time.Millisecond
+	hedgeLatencyFactor = 2
 	// A client moves to another relay once every answer for slowRelayDuration has taken
 	// longer than slowRelayLatency.
 	slowRelayLatency  = 30 * time.Millisecond
@@ -39,14 +44,27 @@ type relayConnection struct {
 	connection *grpc.ClientConn
 }
 
+// retire lets the requests in flight finish before it closes the connection. c may be nil.
+func (c *relayConnection) retire() {
+	if c != nil {
+		time.AfterFunc(timing.CoordinatorCallTimeout, func() { _ = c.connection.Close() })
+	}
+}
+
 // relaySelector chooses a client's relay from the oracle's list. The zero value has
 // no list.
 type relaySelector struct {
+	dialOptions []grpc.DialOption
+
 	mutex sync.Mutex
 	list  *pb.RelayList
 	seed  maphash.Seed
 	// current is nil until the next request selects a relay.
 	current *relayConnection
+	// spare is nil until a request is hedged.
+	spare *relayConnection
+	// lastLatency is that of the last response of the current relay, or of its predecessors.
+	lastLatency time.Duration
 	// isListChanged makes the next request select again.
 	isListChanged bool
 	// avoidedUntil is keyed by node ID.
@@ -93,37 +111,104 @@ func (s *relaySelector) updateList(list *pb.RelayList) {
 	s.list, s.isListChanged = list, s.isListChanged || list != s.list
 }
 
+// callRelay returns nil if there is no relay to use, or if it has failed. The caller then asks the coordinators.
+//
+// A relay is a store, and may be paused at any time. So a late request is hedged: it also goes to a spare
+// relay, which takes the place of the first if it responds sooner. Hedging at the coordinators would send
+// them the requests of all clients whenever they are slow themselves. call must be safe to repeat, may run
+// twice at once, and must return once its context ends.
+func callRelay[Response any](ctx context.Context, s *relaySelector,
+	call func(ctx context.Context, relay *relayConnection, isHedge bool) (*Response, error),
+) *Response {
+	relay := s.selectRelay()
+	if relay == nil {
+		return nil
+	}
+	hedgeDelay, timeout := s.getTimeouts()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var hedgedResponse atomic.Pointer[Response]
+	defer time.AfterFunc(hedgeDelay, func() {
+		if spare := s.selectSpare(relay); spare != nil {
+			if response, err := call(ctx, spare, true); err == nil && ctx.Err() == nil {
+				hedgedResponse.Store(response)
+				s.promoteSpare(relay, spare)
+				cancel()
+			}
+		}
+	}).Stop()
+	startTime := time.Now()
+	response, err := call(ctx, relay, false)
+	if s.recordResult(relay, time.Since(startTime), err); err != nil {
+		return hedgedResponse.Load()
+	}
+	return response
+}
+
 // selectRelay returns nil if the client is to ask the oracle.
-func (s *relaySelector) selectRelay(dialOptions []grpc.DialOption) *relayConnection {
+func (s *relaySelector) selectRelay() *relayConnection {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.current != nil && !s.isListChanged {
 		return s.current
 	}
 	s.isListChanged = false
-	best := s.findBestRelay(time.Now())
-	if s.current != nil && s.current.EqualVT(best) {
-		return s.current
-	}
-	s.dropCurrent()
-	if best != nil {
-		if connection, err := rpc.Dial(best.Address, dialOptions); err == nil {
-			s.current = &relayConnection{Relay: best, connection: connection}
-		}
+	if next := s.connectToBest(s.current, 0); next != s.current {
+		s.current, s.slowDuration = next, 0
 	}
 	return s.current
+}
+
+// selectSpare returns a relay other than late, or nil.
+func (s *relaySelector) selectSpare(late *relayConnection) *relayConnection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if late != s.current {
+		// A concurrent request has left that relay already.
+		return s.current
+	}
+	s.spare = s.connectToBest(s.spare, late.NodeId)
+	return s.spare
+}
+
+// promoteSpare exchanges the two relays, unless a concurrent request has replaced either.
+func (s *relaySelector) promoteSpare(late, spare *relayConnection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if late == s.current && spare == s.spare {
+		s.avoidedUntil[late.NodeId] = time.Now().Add(relayAvoidDuration)
+		s.current, s.spare, s.slowDuration = spare, late, 0
+	}
+}
+
+// connectToBest returns previous if that is still the best relay apart from excludedNodeID. Otherwise it
+// retires previous, and returns a new connection or nil.
+func (s *relaySelector) connectToBest(previous *relayConnection, excludedNodeID uint64) *relayConnection {
+	best := s.findBestRelay(time.Now(), excludedNodeID)
+	if previous != nil && previous.EqualVT(best) {
+		return previous
+	}
+	if previous.retire(); best != nil {
+		if connection, err := rpc.Dial(best.Address, s.dialOptions); err == nil {
+			return &relayConnection{Relay: best, connection: connection}
+		}
+	}
+	return nil
 }
 
 // findBestRelay uses rendezvous hashing, so a change of the list moves few clients. If
 // all relays are avoided, it returns the one that has been avoided longest: when all
 // are slow, the oracle would be slower.
-func (s *relaySelector) findBestRelay(now time.Time) (best *pb.Relay) {
+func (s *relaySelector) findBestRelay(now time.Time, excludedNodeID uint64) (best *pb.Relay) {
 	if now.Before(s.resumeTime) {
 		return nil
 	}
 	var bestDelay time.Duration
 	var bestScore uint64
 	for _, relay := range s.list.GetRelays() {
+		if relay.NodeId == excludedNodeID {
+			continue
+		}
 		delay, score := max(s.avoidedUntil[relay.NodeId].Sub(now), 0), maphash.Comparable(s.seed, relay.NodeId)
 		if best == nil || delay < bestDelay || (delay == bestDelay && score > bestScore) {
 			best, bestDelay, bestScore = relay, delay, score
@@ -132,16 +217,19 @@ func (s *relaySelector) findBestRelay(now time.Time) (best *pb.Relay) {
 	return best
 }
 
-func (s *relaySelector) getTimeout() time.Duration {
+func (s *relaySelector) getTimeouts() (hedgeDelay, timeout time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return min(relayTimeout<<s.moveCount, timing.CoordinatorCallTimeout)
+	return minHedgeDelay + hedgeLatencyFactor*s.lastLatency, min(relayTimeout<<s.moveCount, timing.CoordinatorCallTimeout)
 }
 
 // recordResult leaves a relay that has failed or stayed slow.
 func (s *relaySelector) recordResult(relay *relayConnection, latency time.Duration, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if err == nil {
+		s.lastLatency = latency
+	}
 	switch {
 	case relay != s.current:
 		return
@@ -157,21 +245,18 @@ func (s *relaySelector) recordResult(relay *relayConnection, latency time.Durati
 	}
 	s.moveCount = min(s.moveCount+1, maxMoveCount)
 	s.avoidedUntil[relay.NodeId] = time.Now().Add(relayAvoidDuration)
-	s.dropCurrent()
-}
-
-// dropCurrent lets the requests in flight finish before it closes the connection.
-func (s *relaySelector) dropCurrent() {
-	if dropped := s.current; dropped != nil {
-		time.AfterFunc(timing.CoordinatorCallTimeout, func() { _ = dropped.connection.Close() })
-	}
+	s.current.retire()
 	s.current, s.slowDuration = nil, 0
 }
 
+// close also empties the list, so that a late hedge opens no connection.
 func (s *relaySelector) close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.current != nil {
-		_ = s.current.connection.Close()
+	for _, relay := range []*relayConnection{s.current, s.spare} {
+		if relay != nil {
+			_ = relay.connection.Close()
+		}
 	}
+	s.list = nil
 }

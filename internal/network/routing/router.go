@@ -87,6 +87,7 @@ func New(coordinatorAddresses []string, dialOptions []grpc.DialOption) (*Router,
 		return nil, err
 	}
 	r := &Router{ctx: ctx, cancel: cancel, links: links, dialOptions: links.GetDialOptions(), coordinators: coordinators, timestampWaiters: queue.New[timestampWaiter](), stores: map[storeClientKey]*storeClient{}}
+	r.relays.dialOptions, r.registryRelays.dialOptions = r.dialOptions, r.dialOptions
 	r.timestampResults.New = func() any { return make(chan uint64, 1) }
 	r.timestampRetrySemaphore = make(chan struct{}, 1)
 	r.setDirectory(&Directory{})

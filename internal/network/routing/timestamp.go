@@ -127,7 +127,7 @@ func (r *Router) retryAtOracle(stream *timestampStream, template *pb.TimestampRe
 	}
 	for attemptIndex := 0; len(waiters) > 0; attemptIndex++ {
 		request := template.CloneVT()
-		request.Count, request.RelayNodeId = uint64(countTimestamps(waiters)), 0
+		request.Count = uint64(countTimestamps(waiters))
 		if response, err := r.requestFromOracle(stream, request, attemptIndex >= shortTimeoutAttemptCount); err == nil || errors.Is(err, ErrIncompatibleCluster) {
 			return response, waiters
 		}
@@ -144,16 +144,17 @@ func (r *Router) retryAtOracle(stream *timestampStream, template *pb.TimestampRe
 
 // requestFromRelay returns nil if there is no relay to use, or if it has failed.
 func (r *Router) requestFromRelay(stream *timestampStream, request *pb.TimestampRequest) *pb.TimestampResponse {
-	relay := r.relays.selectRelay(r.dialOptions)
-	if relay == nil {
-		return nil
-	}
 	prior := r.getPriorKnowledge()
-	request.RelayNodeId, request.TimelineId = relay.NodeId, prior.timeline.ID[:]
-	startTime := time.Now()
-	response, err := stream.exchange(r.ctx, relay.connection, request, r.relays.getTimeout())
-	r.relays.recordResult(relay, time.Since(startTime), err)
-	if err != nil || r.checkOracleResponse(prior, request, response) != nil {
+	response := callRelay(r.ctx, &r.relays,
+		func(ctx context.Context, relay *relayConnection, isHedge bool) (*pb.TimestampResponse, error) {
+			relayed := request.CloneVT()
+			relayed.RelayNodeId, relayed.TimelineId = relay.NodeId, prior.timeline.ID[:]
+			if isHedge {
+				return exchangeOnce(ctx, relay.connection, relayed)
+			}
+			return stream.exchange(ctx, relay.connection, relayed)
+		})
+	if response == nil || r.checkOracleResponse(prior, request, response) != nil {
 		return nil
 	}
 	r.relays.updateList(response.GetRelayList())
@@ -166,9 +167,15 @@ func (r *Router) requestFromOracle(stream *timestampStream, request *pb.Timestam
 		startTime, prior := time.Now(), r.getPriorKnowledge()
 		request.TimelineId = prior.timeline.ID[:]
 		if waitsWhileLive || r.oracleDelay.Load() != 0 {
-			response, err = r.exchangeWhileLive(connection, request)
+			// This also covers a delay between the coordinator and its quorum.
+			err = r.attemptWhileLive(r.ctx, connection, func(ctx context.Context) (err error) {
+				response, err = exchangeOnce(ctx, connection, request)
+				return err
+			})
 		} else {
-			response, err = stream.exchange(r.ctx, connection, request, oracleTimeout+r.getOracleTimeoutExtension(connection))
+			ctx, cancel := context.WithTimeout(r.ctx, oracleTimeout+r.getOracleTimeoutExtension(connection))
+			defer cancel()
+			response, err = stream.exchange(ctx, connection, request)
 		}
 		if err != nil {
 			if code := status.Code(err); code == codes.Canceled || code == codes.DeadlineExceeded {
@@ -188,17 +195,6 @@ func (r *Router) requestFromOracle(stream *timestampStream, request *pb.Timestam
 	return response, nil
 }
 
-// exchangeWhileLive waits for as long as the coordinator runs, which covers a delay between it and its quorum.
-func (r *Router) exchangeWhileLive(connection *grpc.ClientConn, request *pb.TimestampRequest) (response *pb.TimestampResponse, err error) {
-	err = r.attemptWhileLive(r.ctx, connection, func(ctx context.Context) (err error) {
-		var stream timestampStream
-		defer stream.close()
-		response, err = stream.exchange(ctx, connection, request, maxAttemptDuration)
-		return err
-	})
-	return response, err
-}
-
 func (r *Router) recordOracleDelay(delay time.Duration) {
 	if delay <= oracleTimeout {
 		delay = 0
@@ -214,17 +210,30 @@ type timestampStream struct {
 	cancel     context.CancelFunc
 }
 
-func (s *timestampStream) exchange(ctx context.Context, connection *grpc.ClientConn, request *pb.TimestampRequest, timeout time.Duration) (_ *pb.TimestampResponse, err error) {
+// exchangeOnce sends request on a stream of its own.
+func exchangeOnce(
+	ctx context.Context, connection *grpc.ClientConn, request *pb.TimestampRequest,
+) (*pb.TimestampResponse, error) {
+	var stream timestampStream
+	defer stream.close()
+	return stream.exchange(ctx, connection, request)
+}
+
+// exchange closes the stream if ctx ends before the response.
+func (s *timestampStream) exchange(
+	ctx context.Context, connection *grpc.ClientConn, request *pb.TimestampRequest,
+) (_ *pb.TimestampResponse, err error) {
 	if s.connection != connection {
 		s.close()
 		s.connection = connection
 	}
+	var streamContext context.Context
 	if s.stream == nil {
-		ctx, s.cancel = context.WithCancel(ctx)
+		streamContext, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	}
-	timer := time.AfterFunc(timeout, s.cancel)
+	stop := context.AfterFunc(ctx, s.cancel)
 	defer func() {
-		if !timer.Stop() || err != nil {
+		if !stop() || err != nil {
 			s.close()
 		}
 	}()
@@ -233,7 +242,7 @@ func (s *timestampStream) exchange(ctx context.Context, connection *grpc.ClientC
 		if request.RelayNodeId != 0 {
 			openStream = pb.NewStoreClient(connection).AllocateTimestamps
 		}
-		if s.stream, err = openStream(ctx); err != nil {
+		if s.stream, err = openStream(streamContext); err != nil {
 			return nil, err
 		}
 	}

@@ -2,16 +2,19 @@ package oracle
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/network/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
@@ -173,5 +176,45 @@ func TestRelayRefusesInvalidRequest(t *testing.T) {
 		require.NoError(t, err)
 		require.Greater(t, response.First, before)
 		require.GreaterOrEqual(t, f.AllocateTimestamp(), response.First+1000)
+	})
+}
+
+// Failure: the relay's clients wait for their timeout of 200 ms.
+func TestPausedRelayDelaysNoTimestampOrRegistration(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startRelayFixture(t)
+		var pausedName atomic.Pointer[string]
+		// The first store that gets a request is paused.
+		isPaused := func(name string) bool {
+			pausedName.CompareAndSwap(nil, &name)
+			return *pausedName.Load() == name
+		}
+		router := newRelayedRouter(f, f.Coordinators(), interceptCalls(func(ctx context.Context, request any) error {
+			if call, _ := request.(*pb.RelayRegistrationsRequest); call != nil && isPaused(fmt.Sprint(call.RelayNodeId)) {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}))
+		f.AddFilter(func(m fixture.Message) bool {
+			if m.From == "caller" && m.Timestamps.GetRelayNodeId() != 0 {
+				isPaused(m.To)
+			} else if name := pausedName.Load(); m.Timestamps != nil && name != nil && *name == m.From {
+				_ = rpc.Sleep(f.Ctx, time.Second)
+			}
+			return false
+		})
+		for name, call := range map[string]func(){
+			"registration": func() { require.Len(t, registerTerm(f, router, 1, unusedShardID), 1) },
+			"timestamp": func() {
+				_, err := router.AllocateTimestamp(f.Ctx)
+				require.NoError(t, err)
+			},
+		} {
+			pausedName.Store(nil)
+			startTime := time.Now()
+			call()
+			require.NotNil(t, pausedName.Load(), name)
+			require.Less(t, time.Since(startTime), 50*time.Millisecond, name)
+		}
 	})
 }
