@@ -54,6 +54,7 @@ Entries name builds by commit. v0.1.0 is 5ddd1e8, v0.2.0 is 997f42e, v0.3.0 is e
 - [outages](decisions/outages.md): Removing the slow modes of zone outages and cold reads
 - [failover-time](decisions/failover-time.md): Shortening each phase of a failover
 - [claims-across-leaders](decisions/claims-across-leaders.md): Workers restore their claims at a new leader
+- [silent-failover](decisions/silent-failover.md): The phases of a paused store's or zone's failover, and hedged relays
 - [busy-stores](decisions/busy-stores.md): Telling a store that lacks CPU from a faulty one
 - [health-monitor](decisions/health-monitor.md): One monitor that decides when leaders move
 - [partial-partitions](decisions/partial-partitions.md): Tunnels around cut links; slow links
