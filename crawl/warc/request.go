@@ -74,7 +74,7 @@ func isFragment(document []byte) bool {
 // kinds, or "" if it is valid. It returns a *crawl.RejectionError if e would change a page for some
 // of the possible requests, and not for others.
 func (e *Exchange) ClassifyResponse(kinds RequestKinds) (skipReason string, err error) {
-	isAccepted := kinds&(RequestMissing|RequestUnread) != 0
+	isAccepted := kinds&(RequestMissing|RequestUnread) != 0 // An unknown request may be a GET.
 	for kind := RequestPage; kind <= RequestNonGET; kind <<= 1 {
 		if reason := e.getSkipReason(kind); kinds&kind != 0 && reason == "" {
 			isAccepted = true

@@ -20,7 +20,7 @@ A response that no ID links is rejected if it would change a page, and:
 | `request_missing` | Its URL has too few requests, and its file records requests and may have lost one: the response names another record, or is the cut pair at an end of the file, or the file is damaged or interleaves its pairs. |
 | `request_missing` | Its URL has too few requests, and some input has unread bytes that may hold one: a damaged request, a range of several records, a damaged ZIP entry, or an unrecognized format. A file with responses and no requests hides none, nor does damage between two linked pairs. |
 
-Rule 2 is exact if every request of the URL is matched. No response precedes its request, so the earliest date's responses answer that date's requests, and so on by induction. One unmatched request breaks the induction, which is why it puts all unlinked responses of its URL in doubt.
+Rule 2 is exact if every request of the URL is matched. No response precedes its request, so the earliest date's responses answer that date's requests, and so on by induction. One unmatched or lost request breaks the induction, which is why it puts all unlinked responses of its URL in doubt.
 
 `--assume-get` keeps rules 1 and 2, and reads every other response as one to a GET.
 
@@ -42,6 +42,30 @@ A 304 can name an older record with the same body while the latest fetch, with o
 | Log only the responses of files with requests | A POST would stay unmatched although a file without requests names it. That was `post-answered-in-other-file-skips-get`. |
 | Follow a 304 through the revisit that it names | It needed a third pass and the search for later revisits. The named revisit is committed by itself, so the 304 adds only a date, unless a deletion lies between them. It is then reported as `revisit_unresolved`. |
 | Never resolve a 304 | A page that had a temporary 404 would stay deleted, although the 304 names its content. |
+
+## Comparison with v0.5.0
+
+[The sample files](html-tree-from-library.md#comparison-with-v050) keep their pages. A generator also wrote 20,000 small gzip files with 80,135 fetches of known method: five styles of links, either order, equal or different dates in a pair, and half of the files cut or corrupt.
+
+| | v0.5.0 | Now |
+|---|---|---|
+| Responses to a POST that are committed | 0 | 0 |
+| Responses to a GET that are committed | 36,584 | 43,367 |
+| Those absent, with exit code 0 | 6,096 | 13, in files that are cut exactly between two members |
+
+7,304 pages are new: 6,900 name a third record, and 404 have no IDs and another request within ten minutes. 521 are now rejected. All have no IDs, and either damage or different dates in a pair.
+
+The first version of these rules committed 3 responses to a POST in that run. Each pair had different dates and a damaged request, so a response had the date of the next GET. A date now counts only if its URL has a request for each response, or nothing suggests a lost one.
+
+**Time.** `ingest` of 8,220 real pages (445 MB) that the index already had, on 16 cores, in three alternating runs. Each cell has the seconds of each run. The build has this release's other changes to input too.
+
+| Input | v0.5.0 | Now |
+|---|---|---|
+| WARC with linked requests | 1.79, 1.53, 1.59 | 1.40, 1.37, 1.49 |
+| WARC without requests | 1.85, 1.91, 2.00 | 1.55, 1.55, 2.05 |
+| JSON Lines with `html` | 2.10, 2.15, 2.14 | 2.06, 2.10, 2.18 |
+
+The host was shared, so this shows only that nothing became much slower. One cost is new, and was not measured: with `--partition`, each process now decompresses all files of a crawl without requests, where it read 100 records of each. Giving each process only its own paths avoids that.
 
 ## No program can commit an unlinked response before its pipe ends
 

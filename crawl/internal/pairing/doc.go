@@ -12,9 +12,9 @@
 // Rules 2 and 3 can leave doubt. The result is then a set of request kinds, and the caller rejects a
 // response whose meaning differs among them:
 //
-//   - If no rule matches some request of a URL, each unlinked response of that URL may answer any of
-//     its unlinked requests.
-//   - A response under rule 3 may have lost its request, unless its URL has enough other requests. See
+//   - If no rule matches some request of a URL, or one may be lost, each unlinked response of that
+//     URL may answer any of its unlinked requests.
+//   - A response may have lost its request, unless its URL has a request for each response. See
 //     fileState.expectsRequest for its own file, and fileState.mayHideRequests for the others.
 //
 // A stream delivers a response early only if it is a resource, or is linked by ID to a request within

@@ -59,6 +59,8 @@ type summary struct {
 	// UnmatchedCount is the number of a URL's requests whose date has more requests than responses.
 	UnmatchedCount int64
 	Kinds          warc.RequestKinds
+	// ExpectsRequest is set if it is for any of the responses.
+	ExpectsRequest bool
 }
 
 func (s *summary) addSummary(other summary) {
@@ -66,6 +68,7 @@ func (s *summary) addSummary(other summary) {
 	s.ResponseCount += other.ResponseCount
 	s.UnmatchedCount += other.UnmatchedCount
 	s.Kinds |= other.Kinds
+	s.ExpectsRequest = s.ExpectsRequest || other.ExpectsRequest
 }
 
 // AddUnlinked is a Window.VisitUnlinked. FindRequest reports its failure.
@@ -119,23 +122,27 @@ func (x *Index) findByURL(response *warc.Exchange) (referencedKinds, otherKinds 
 	sameURL, sameDate := x.loadSummary(formatURLKey(response)), x.loadSummary(formatDateKey(response))
 	if sameURL.RequestCount == 0 && response.FallbackRequest != 0 {
 		return response.FallbackRequest, 0
-	} else if sameURL.UnmatchedCount > 0 {
+	}
+	hasUnreadRequests := x.hasUnreadRequests.Load()
+	hasEnoughRequests := sameURL.RequestCount >= max(sameURL.ResponseCount, 1)
+	// If dates differ within a pair, one lost record can shift each response to the date of another request.
+	if sameURL.UnmatchedCount > 0 || !hasEnoughRequests && (sameURL.ExpectsRequest || hasUnreadRequests) {
 		otherKinds = sameURL.Kinds
 	}
-	if sameDate.RequestCount >= max(sameDate.ResponseCount, 1) && !response.NamesItsRequest {
-		return sameDate.Kinds, otherKinds
-	}
-	// A record that the response names may be its absent request, unless a request names that record too.
-	hasPossibleRequest := sameURL.RequestCount >= max(sameURL.ResponseCount, 1) &&
-		!slices.ContainsFunc(response.ConcurrentIDs, func(recordID string) bool {
+	referencedKinds = sameDate.Kinds
+	if sameDate.RequestCount < max(sameDate.ResponseCount, 1) || response.NamesItsRequest {
+		referencedKinds, otherKinds = warc.RequestPage, otherKinds|sameDate.Kinds
+		// A record that the response names may be its absent request, unless a request names that record too.
+		hasEnoughRequests = hasEnoughRequests && !slices.ContainsFunc(response.ConcurrentIDs, func(recordID string) bool {
 			return x.loadSummary(formatIDKey(linkID{recordID: recordID}, response)).Kinds == 0
 		})
-	if !hasPossibleRequest && response.ExpectsRequest {
+	}
+	if !hasEnoughRequests && response.ExpectsRequest {
 		otherKinds |= warc.RequestMissing
-	} else if !hasPossibleRequest && x.hasUnreadRequests.Load() {
+	} else if !hasEnoughRequests && hasUnreadRequests {
 		otherKinds |= warc.RequestUnread
 	}
-	return warc.RequestPage, otherKinds | sameDate.Kinds
+	return referencedKinds, otherKinds
 }
 
 // matchRecords computes the summaries of URLs and dates. Each pass needs the whole result of the one before.
@@ -147,7 +154,8 @@ func (x *Index) matchRecords() error {
 		if x.FindLinkedRequest(response) != 0 {
 			x.addSummary(summary{ResponseCount: 1}, listIDKeys(response)...)
 		} else if x.loadSummary(formatRequestedKey(response)).Kinds != 0 {
-			x.addSummary(summary{ResponseCount: 1}, formatURLKey(response), formatDateKey(response))
+			added := summary{ResponseCount: 1, ExpectsRequest: response.ExpectsRequest}
+			x.addSummary(added, formatURLKey(response), formatDateKey(response))
 		}
 	}
 	isLinked := func(request *warc.Exchange) bool { return x.loadSummary(listIDKeys(request)...).ResponseCount > 0 }

@@ -214,11 +214,16 @@ func (w *Window[Item]) PopReadyItems() iter.Seq[Item] {
 	}
 }
 
-func (e *entry[Item]) takeItem() (item Item) {
+// describeFile adds what its file shows so far to the exchange of a response.
+func (e *entry[Item]) describeFile() {
 	if response := e.exchange; response != nil && response.Role == warc.RoleResponse {
 		response.ExpectsRequest = e.file.expectsRequest(response)
 		response.NamesItsRequest = e.file.isFromWget && len(response.ConcurrentIDs) > 0
 	}
+}
+
+func (e *entry[Item]) takeItem() (item Item) {
+	e.describeFile()
 	if e.hasNoSlot {
 		e.exchange, e.freedBytes = nil, countExchangeBytes(e.exchange)
 	}
@@ -243,6 +248,7 @@ func (w *Window[Item]) evictEntry() {
 
 func (w *Window[Item]) visitIfUnlinked(current *entry[Item]) {
 	if w.VisitUnlinked != nil && !w.isFinished && current.exchange != nil && !current.isLinked {
+		current.describeFile()
 		w.VisitUnlinked(current.exchange)
 	}
 }
