@@ -104,6 +104,7 @@ func (r *Resolver) storePairing(original pairedOriginal) error {
 	combined.Request |= earlier.Request
 	combined.FallbackRequest |= earlier.FallbackRequest
 	combined.ExpectsRequest = combined.ExpectsRequest || earlier.ExpectsRequest
+	combined.IsAmongRequests = combined.IsAmongRequests || earlier.IsAmongRequests
 	combined.NamesItsRequest = combined.NamesItsRequest || earlier.NamesItsRequest
 	return r.storeValue(pairingPrefix+original.rank, combined)
 }

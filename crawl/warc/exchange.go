@@ -60,6 +60,8 @@ type Exchange struct {
 	IsRevisit bool
 	// ExpectsRequest is set by pairing if its file shows that a request may have been recorded for it.
 	ExpectsRequest bool
+	// IsAmongRequests is set by pairing if its file has requests, or ExpectsRequest is set.
+	IsAmongRequests bool
 	// NamesItsRequest is set by pairing if its writer links each response, so that no other request is its own.
 	NamesItsRequest bool
 	// FallbackRequest is set by pairing to the kinds of the requests that an ID links to it, but that

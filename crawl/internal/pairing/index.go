@@ -56,6 +56,8 @@ func (x *Index) Close() {
 // those are the records that no ID links.
 type summary struct {
 	RequestCount, ResponseCount int64
+	// RequestlessCount is the number of the responses whose files record no requests.
+	RequestlessCount int64
 	// UnmatchedCount is the number of a URL's requests whose date has more requests than responses.
 	UnmatchedCount int64
 	Kinds          warc.RequestKinds
@@ -66,6 +68,7 @@ type summary struct {
 func (s *summary) addSummary(other summary) {
 	s.RequestCount += other.RequestCount
 	s.ResponseCount += other.ResponseCount
+	s.RequestlessCount += other.RequestlessCount
 	s.UnmatchedCount += other.UnmatchedCount
 	s.Kinds |= other.Kinds
 	s.ExpectsRequest = s.ExpectsRequest || other.ExpectsRequest
@@ -124,9 +127,12 @@ func (x *Index) findByURL(response *warc.Exchange) (referencedKinds, otherKinds 
 		return response.FallbackRequest, 0
 	}
 	hasUnreadRequests := x.hasUnreadRequests.Load()
-	hasEnoughRequests := sameURL.RequestCount >= max(sameURL.ResponseCount, 1)
+	// The responses of a crawl without requests are no sign that another crawl has lost one.
+	lacksRequest := sameURL.RequestCount < sameURL.ResponseCount-sameURL.RequestlessCount
+	hasEnoughRequests := sameURL.RequestCount >= max(sameURL.ResponseCount, 1) ||
+		response.IsAmongRequests && sameURL.RequestCount > 0 && !lacksRequest
 	// If dates differ within a pair, one lost record can shift each response to the date of another request.
-	if sameURL.UnmatchedCount > 0 || !hasEnoughRequests && (sameURL.ExpectsRequest || hasUnreadRequests) {
+	if sameURL.UnmatchedCount > 0 || lacksRequest && (sameURL.ExpectsRequest || hasUnreadRequests) {
 		otherKinds = sameURL.Kinds
 	}
 	referencedKinds = sameDate.Kinds
@@ -155,6 +161,9 @@ func (x *Index) matchRecords() error {
 			x.addSummary(summary{ResponseCount: 1}, listIDKeys(response)...)
 		} else if x.loadSummary(formatRequestedKey(response)).Kinds != 0 {
 			added := summary{ResponseCount: 1, ExpectsRequest: response.ExpectsRequest}
+			if !response.IsAmongRequests {
+				added.RequestlessCount = 1
+			}
 			x.addSummary(added, formatURLKey(response), formatDateKey(response))
 		}
 	}

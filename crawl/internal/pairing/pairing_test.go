@@ -101,6 +101,7 @@ func TestPairing(t *testing.T) {
 		"damage between pairs":        {"- =a, GET >a, damage, - /c, - =b, GET >b, warcinfo, - /b", "live missing live live"},
 		"lost request shifts dates":   {"- @1s, damage, - @2s, POST @1s, - @3s, GET @2s", "missing missing missing"},
 		"lost request is the POST":    {"- @2s, damage, - @3s, GET @2s", "missing missing"},
+		"later crawl has no requests": {"GET, -, POST @1h, - @1h, warcinfo, - @9h", "live non_get live"},
 		"unanswered POST":             {"POST, warcinfo, - @9000h, - /b", "ambiguous live"},
 		"linked GET is no candidate":  {"- =a, GET >a, - =b", "live missing"},
 		"one ID for all responses":    {"- =a, GET >a, - =a, POST >a", "live non_get"},

@@ -218,6 +218,7 @@ func (w *Window[Item]) PopReadyItems() iter.Seq[Item] {
 func (e *entry[Item]) describeFile() {
 	if response := e.exchange; response != nil && response.Role == warc.RoleResponse {
 		response.ExpectsRequest = e.file.expectsRequest(response)
+		response.IsAmongRequests = response.ExpectsRequest || e.file.hasRequestsFor(response)
 		response.NamesItsRequest = e.file.isFromWget && len(response.ConcurrentIDs) > 0
 	}
 }
