@@ -17,6 +17,12 @@ Only the last was built. The pace ends at half of the time for which followers w
 
 Two smaller changes belong to it. The builder's read-back of each file, a quarter of a flush or compaction, never yielded. And a process with more processors than cores never counted as saturated, since its goroutines were running as far as Go knew.
 
+## Flushes that the safe point causes
+
+With the pace, 96 machines at 50,000 to 112,000 changes a second still built their flushes in waves, every 36 s: 300 MB/s in all for 6 s, and then 10 to 30. The retention was 30 s. The safe point passes the last flush of every shard in one round, so each store flushed all the shards that it leads at once, on both cores. The one spike of freshness in the step at 112,500 fell into such a wave.
+
+Each shard now adds its own fraction of half the retention to that period. The periods differ, so the phases drift apart, and a store flushes one shard at a time. A low disk adds nothing. Memory triggers need no such delay, since each flushes only the largest memtable. A short log still flushes all shards of a copyset together, and relies on the pace.
+
 ## Measurement
 
 Twelve stores with 30 or 50% of one core each, 24 workers, 2 ms links, a log of 128 MiB, and 45 s at a fixed rate. Both rates ran at once on an otherwise idle 32-core AMD EPYC VM, in alternating runs. `verify` passed in each completed run.

@@ -96,7 +96,20 @@ func (s *shardStats) needsCheckpoint(applied *pb.ShardState, tree lsm.Status, ga
 	isLarge := float64(unexamined.KeyCount) >= garbageShare*float64(tree.Total.KeyCount) || float64(unexamined.ByteCount) >= garbageShare*float64(tree.Total.ByteCount)
 	isDue := isLarge || isSafePointCaughtUp(applied) || applied.SafePoint >= s.safePoint+minSmallChangeDelay
 	// Waiting for the runs to be passed allows one such flush in each retention period.
-	return applied.SafePoint >= s.safePoint+coldDelay || (applied.SafePoint >= s.maxTimestamp && isDue)
+	passedTimestamp := s.maxTimestamp
+	if garbageShare >= maxGarbageShare {
+		passedTimestamp += getCheckpointDelay(applied)
+	}
+	return applied.SafePoint >= s.safePoint+coldDelay || (applied.SafePoint >= passedTimestamp && isDue)
+}
+
+// getCheckpointDelay gives each shard a period of its own for the flushes that the safe point causes, and so
+// for the collections that follow them. The safe point reaches all shards at once, which would otherwise flush
+// in step. The delay is up to half of the retention in a shard that is being written, and zero in an idle one.
+func getCheckpointDelay(applied *pb.ShardState) uint64 {
+	// The multiples of the golden ratio spread consecutive IDs evenly.
+	_, phase := math.Modf(float64(applied.Shard.GetId()) * math.Phi)
+	return uint64(phase * float64(applied.MaxTimestamp-min(applied.SafePoint, applied.MaxTimestamp)) / 2)
 }
 
 // shardPartition is a partition of the shard at shardIndex.

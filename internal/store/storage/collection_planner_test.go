@@ -68,6 +68,28 @@ func TestPartitionWithSmallEntriesMayHaveMoreGarbage(t *testing.T) {
 	}
 }
 
+func TestSafePointFlushesWrittenShardsAtDifferentTimes(t *testing.T) {
+	t.Parallel()
+	const second, retention, shardCount = 1000 << pb.TimestampCounterBits, 60, 90
+	stats := shardStats{safePoint: 40 * second, maxTimestamp: 100 * second}
+	tree := lsm.Status{Unflushed: kv.Usage{KeyCount: 100}}
+	countDueShards := func(safePoint, maxTimestamp uint64, garbageShare float64) (dueCount int) {
+		for id := range uint64(shardCount) {
+			state := &pb.ShardState{SafePoint: safePoint * second, MaxTimestamp: maxTimestamp * second}
+			if state.Shard = (&pb.ShardDescriptor{Id: id + 1}); stats.needsCheckpoint(state, tree, garbageShare) {
+				dueCount++
+			}
+		}
+		return dueCount
+	}
+	for delay := uint64(0); delay <= retention/2; delay += 5 {
+		dueCount := countDueShards(100+delay, 100+delay+retention, maxGarbageShare)
+		require.InDelta(t, shardCount*delay/(retention/2), dueCount, 2, "after %d s", delay)
+	}
+	require.Equal(t, shardCount, countDueShards(101, 101, maxGarbageShare), "idle shards")
+	require.Equal(t, shardCount, countDueShards(100, 100+retention, lowDiskGarbageShare), "a low disk")
+}
+
 func TestSafePointCausesCheckpointOnlyIfFlushesAreRare(t *testing.T) {
 	t.Parallel()
 	const halfSecond = 500 << pb.TimestampCounterBits
