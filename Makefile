@@ -116,7 +116,7 @@ check-proxies: ## Run the commands through nginx and HAProxy while a gateway is 
 	CUTWATER_NGINX="$(NGINX)" CUTWATER_HAPROXY="$(HAPROXY)" $(GO) test -count=1 -run TestProxy $(TEST_FLAGS) ./test/endtoend
 
 check-s3: $(MINIO) ## Run the commands against a MinIO server, with throttling and broken transfers.
-	CUTWATER_MINIO="$(abspath $(MINIO))" $(GO) test -count=1 -run TestS3 $(TEST_FLAGS) ./internal/jobs/location ./internal/jobs/backup ./internal/cli
+	CUTWATER_MINIO="$(abspath $(MINIO))" $(GO) test -count=1 -run TestS3 $(TEST_FLAGS) ./internal/jobs/location ./internal/jobs/export ./internal/jobs/backup ./internal/cli
 
 bin/tools/minio@%/bin/minio:
 	micromamba create --quiet --yes --prefix $(CURDIR)/bin/tools/minio@$* --channel conda-forge minio-server=$*

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cutwater/cutwater/internal/network/routing"
 	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -26,11 +27,18 @@ type SizedRange struct {
 // up to maxRangesPerShard subranges of about equal size. The results are in order, and cover
 // rows exactly once.
 func (c *Client) CutRange(ctx context.Context, rows Range, maxRangesPerShard int) ([]SizedRange, error) {
+	return c.CutRangeBySize(ctx, rows, routing.MinSubrangeBytes, maxRangesPerShard)
+}
+
+// CutRangeBySize is CutRange with minBytes, instead of 32 MiB, as the least size of a subrange.
+func (c *Client) CutRangeBySize(
+	ctx context.Context, rows Range, minBytes int64, maxRangesPerShard int,
+) ([]SizedRange, error) {
 	start, end, err := rows.getSpan()
 	if err != nil {
 		return nil, err
 	}
-	subranges, err := c.router.CutSpan(ctx, start, end, maxRangesPerShard)
+	subranges, err := c.router.CutSpan(ctx, start, end, minBytes, maxRangesPerShard)
 	ranges := make([]SizedRange, len(subranges))
 	for index, subrange := range subranges {
 		if ranges[index] = (SizedRange{rows, subrange.ByteCount}); index > 0 {

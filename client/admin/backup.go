@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/network/routing"
 	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -37,7 +38,7 @@ func (c *Client) ListBackupCursors(ctx context.Context) ([][]byte, error) {
 // bounds are opaque. The zero Range is all tables.
 func (c *Client) CutBackupRange(ctx context.Context, rows client.Range, maxRangesPerShard int) ([]client.SizedRange, error) {
 	end := cmp.Or(rows.End, string(rowcodec.MaxRow))
-	subranges, err := c.router.CutSpan(ctx, []byte(rows.Start), []byte(end), maxRangesPerShard)
+	subranges, err := c.router.CutSpan(ctx, []byte(rows.Start), []byte(end), routing.MinSubrangeBytes, maxRangesPerShard)
 	ranges := make([]client.SizedRange, len(subranges))
 	for index, subrange := range slices.Backward(subranges) {
 		ranges[index], end = client.SizedRange{Range: client.Range{Start: string(subrange.Start), End: end}, ByteCount: subrange.ByteCount}, string(subrange.Start)

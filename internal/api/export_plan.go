@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"strconv"
 
 	"github.com/cutwater/cutwater/client"
 )
@@ -51,9 +52,35 @@ type Segment struct {
 	ByteCount int64 `json:"bytes"`
 }
 
-// PlanExport selects a snapshot, which stays pinned while its segments are requested.
+// EmptySegmentRange is the Range of a segment without rows. It starts and ends at the same row.
+const EmptySegmentRange = "AA.AA"
+
+// SegmentClaim has no Segment once the partition has received all of its own.
+type SegmentClaim struct {
+	Segment *Segment `json:"segment,omitempty"`
+}
+
+// ClaimSegment returns the segment with index among those that the partition of options has of a file, or nil
+// if there are no more. The partitions together get each row once, and every run of one gets the same answers.
+func (c *Client) ClaimSegment(
+	ctx context.Context, fileName string, index int, options ExportOptions,
+) (*Segment, error) {
+	query := options.Filter.encodeQuery(url.Values{
+		"file": {fileName}, "index": {strconv.Itoa(index)},
+		"partition": {options.Partition.String()}, "snapshot": {options.Exact.String()},
+	})
+	claim, err := call[SegmentClaim](ctx, c, http.MethodPost, "/v1/export-claim", query, nil)
+	if err != nil {
+		return nil, err
+	}
+	return claim.Segment, nil
+}
+
+// PlanExport selects a snapshot, which stays pinned while its segments are requested. A Parquet file may
+// have several segments, each of which is a Parquet file.
 func (c *Client) PlanExport(ctx context.Context, options ExportOptions) (*ExportPlan, error) {
 	query := options.Filter.encodeQuery(url.Values{"format": {string(options.Format)}, "partition": {options.Partition.String()}})
+	query.Set("split_parquet", "true")
 	if options.Files != "" {
 		query.Set("files", options.Files)
 	}

@@ -4,27 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/jobs/export"
 	"github.com/cutwater/cutwater/internal/jobs/location"
+	"github.com/cutwater/cutwater/scheduler"
 )
 
-// minResumableDuration is the work from which a failed export leaves its staging directory.
-const minResumableDuration = time.Minute
-
-const exportCleanupTimeout = 10 * time.Second
-
 type exportResult struct {
-	OutputDirectory string           `json:"output_dir"`
-	RowCounts       map[string]int64 `json:"rows"`
-	api.Snapshot
-	api.RankingStatus
+	OutputDirectory string `json:"output_dir"`
+	export.Result
 }
 
 func newExportCommand() *cobra.Command {
@@ -42,9 +35,10 @@ complete, and replace all files of an earlier export in that format. The command
 if another file has one of those names. D is a directory or s3://BUCKET/PREFIX.
 
 To use N machines, run one command on each, with its own D and gateway, the same
---snapshot, and --partition 1/N, 2/N and so on. The first one stores the boundaries in
-the cluster. That is retried while the disks are full, or if 256 partitioned exports
-have begun since the oldest readable snapshot.
+--snapshot, and --partition 1/N, 2/N and so on. They divide the rows as they go, so a
+faster one writes more, up to twice the mean. The cluster stores that division, which
+is retried while the disks are full, or if 256 partitioned exports have begun since
+the oldest readable snapshot.
 
 --resume works within --gc-retention of the start, or for as long after the last
 request as the snapshot was old then, and at least a minute.`,
@@ -86,102 +80,27 @@ request as the snapshot was old then, and at least a minute.`,
 	return command
 }
 
-func exportFiles(ctx context.Context, connection *connection, outputDirectory string, options api.ExportOptions, resumes bool) (*exportResult, error) {
-	ctx, directory, unlock, err := lockOutputDirectory(ctx, outputDirectory, "export")
+func exportFiles(
+	ctx context.Context, connection *connection, outputDirectory string, options api.ExportOptions, resumes bool,
+) (*exportResult, error) {
+	directory, err := location.Open(ctx, outputDirectory)
 	if err != nil {
 		return nil, err
 	}
-	defer unlock()
-	if _, _, err := listOwnedFiles(ctx, directory, options, false); err != nil {
+	job := &export.Job{
+		Gateway: connection.gateway, Retry: connection.sendRequest, LimitStaging: connection.limitTotalTime,
+		Directory: directory, Options: options, Resumes: resumes, Notify: connection.stderr.printLine,
+	}
+	defer connection.showOwnJob(ctx, func() scheduler.Progress {
+		progress := job.GetProgress()
+		progress.Name = formatJobName("export", options.Partition)
+		return progress
+	})()
+	result, err := job.Run(ctx)
+	if errors.Is(err, location.ErrLocked) {
+		return nil, errors.New(strings.Replace(err.Error(), "another command", "another export", 1))
+	} else if err != nil {
 		return nil, err
 	}
-	run := &exportRun{connection: connection, directory: directory, options: options}
-	startTime := time.Now()
-	err = stageExport(ctx, run, resumes)
-	isStaged := err == nil
-	stopPinRenewal := func() {}
-	if isStaged {
-		stopPinRenewal = run.startPinRenewal(ctx)
-		defer stopPinRenewal()
-		err = publishExport(ctx, connection.stderr, directory, &run.checkpoint)
-	}
-	if errors.Is(context.Cause(ctx), location.ErrLocked) {
-		return nil, context.Cause(ctx)
-	} else if err != nil && (resumes || isStaged || time.Since(startTime) >= minResumableDuration) {
-		connection.stderr.printLine("to continue this export, run the command again with --resume")
-		return nil, err
-	}
-	cleanupContext := ctx
-	if err != nil || ctx.Err() != nil {
-		var cancel context.CancelFunc
-		cleanupContext, cancel = context.WithTimeout(context.WithoutCancel(ctx), exportCleanupTimeout)
-		defer cancel()
-	}
-	_ = directory.DiscardStaged(cleanupContext, options.Format.ListFiles()) // The next export discards what remains.
-	if err != nil {
-		return nil, err
-	}
-	stopPinRenewal()
-	// The gateway keeps the snapshot for as long again as the export has taken until this request.
-	if err := run.renewPin(ctx); err != nil && ctx.Err() == nil {
-		connection.stderr.printLine("the export is complete, but a change feed may be unable to start at its snapshot: %v", err)
-	}
-	plan := run.checkpoint.Plan
-	result := &exportResult{OutputDirectory: outputDirectory, RowCounts: map[string]int64{}, Snapshot: plan.Snapshot, RankingStatus: plan.RankingStatus}
-	for index, file := range plan.Files {
-		result.RowCounts[file.Name] = run.checkpoint.Files[index].RowCount
-	}
-	return result, nil
-}
-
-func stageExport(ctx context.Context, run *exportRun, resumes bool) (err error) {
-	defer run.connection.stderr.showProgress(run.formatProgress)()
-	ctx, cancel := run.connection.limitTotalTime(ctx)
-	defer cancel()
-	isResumed := false
-	if resumes {
-		if isResumed, err = run.loadCheckpoint(ctx); err != nil {
-			return err
-		}
-	}
-	for ; ; isResumed = false {
-		if !isResumed {
-			if err := run.planFiles(ctx); err != nil {
-				return err
-			}
-		}
-		// The pin of the snapshot can end during a failure. Then start over at a new one.
-		err := run.writeFiles(ctx)
-		if hasFailedBefore := run.hasRetried.Swap(false) || isResumed; !hasFailedBefore || !run.options.Exact.IsZero() || !hasErrorCode(err, api.CodeSnapshotTooOld) {
-			return err
-		}
-	}
-}
-
-// publishExport moves the staged files into directory, and deletes the checkpoint. It removes the earlier
-// export first, so a crash leaves files missing but never a mix of two snapshots.
-func publishExport(ctx context.Context, stderr *console, directory location.Directory, checkpoint *exportCheckpoint) error {
-	if err := recordExport(ctx, stderr, directory, checkpoint); err != nil {
-		return err
-	}
-	for _, fileName := range checkpoint.Options.Format.ListFiles() {
-		// A delayed request of an interrupted export could add a file that this one does not replace.
-		if !slices.ContainsFunc(checkpoint.Plan.Files, func(file api.PlannedFile) bool { return file.Name == fileName }) {
-			if err := directory.AbortStaged(ctx, fileName); err != nil {
-				return err
-			}
-		}
-	}
-	for _, fileName := range checkpoint.Options.Format.ListFiles() {
-		if err := directory.RemoveFile(ctx, fileName); err != nil {
-			return err
-		}
-	}
-	for index, file := range checkpoint.Plan.Files {
-		if err := directory.PublishStaged(ctx, file.Name, checkpoint.Files[index].Staged); err != nil {
-			return err
-		}
-	}
-	// A signal must not leave the checkpoint, with which --resume would publish this snapshot again.
-	return directory.RemoveFile(context.WithoutCancel(ctx), exportCheckpointName)
+	return &exportResult{outputDirectory, *result}, nil
 }

@@ -18,7 +18,7 @@ func editLastValue(t *testing.T, directory, fileName, fieldName, text string) st
 	editFile(t, filepath.Join(directory, fileName), func(content []byte) []byte {
 		fieldPrefix := []byte(`"` + fieldName + `":"`)
 		offset := bytes.LastIndex(content, fieldPrefix) + len(fieldPrefix)
-		require.Greater(t, offset, exportHeadBytes)
+		require.Greater(t, offset, 64<<10, "the edit is past what the first check reads")
 		copy(content[offset:], text)
 		return content
 	})

@@ -12,11 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/jobs/export"
 	"github.com/cutwater/cutwater/internal/jobs/loader"
 	"github.com/cutwater/cutwater/test/tokentest"
 )
 
-// readDirectory returns the content of every entry of directory. Each must be a file.
+// readDirectory returns the content of every entry of directory, apart from its lock. Each must be a file.
 func readDirectory(t *testing.T, directory string) map[string]string {
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
@@ -26,13 +27,14 @@ func readDirectory(t *testing.T, directory string) map[string]string {
 		require.NoError(t, err)
 		contents[entry.Name()] = string(content)
 	}
+	delete(contents, ".cutwater-lock")
 	return contents
 }
 
 // readExportedFiles is readDirectory without the record of the export.
 func readExportedFiles(t *testing.T, directory string) map[string]string {
 	contents := readDirectory(t, directory)
-	delete(contents, exportRecordName)
+	delete(contents, export.RecordName)
 	return contents
 }
 
@@ -132,9 +134,9 @@ func TestExportReplacesOnlyTheFilesOfAnExport(t *testing.T) {
 
 	// Release v0.4.0 wrote no record.
 	for _, format := range []string{"jsonl", "parquet", "jsonl"} {
-		require.NoError(t, os.Remove(filepath.Join(directory, exportRecordName)))
+		require.NoError(t, os.Remove(filepath.Join(directory, export.RecordName)))
 		gateway.requireSuccess(t, "export", "--output-dir", directory, "--format", format)
 	}
-	require.NoError(t, os.Remove(filepath.Join(directory, exportRecordName)))
+	require.NoError(t, os.Remove(filepath.Join(directory, export.RecordName)))
 	requireRefusal(pageStart + `"html":"<p>"}`)
 }

@@ -92,6 +92,9 @@ var faultPathsByCommand = map[string][]string{
 	"ingest":  {"/v1/initial-load/pages", "/v1/initial-load/derive", "/v1/initial-load/advance"},
 	"backup":  {"/v1/backup/begin", "/v1/backup/chunk", "/v1/backup/chunk", "/v1/feeds"},
 	"restore": {"/v1/restore/begin", "/v1/restore/chunk", "/v1/restore/chunk", "/v1/restore/receipt", "/v1/restore/finish"},
+	"export":  {"/v1/export", "/v1/export/", "/v1/export-claim", "/v1/export-claim"},
+	"block":   {"/v1/block"},
+	"unblock": {"/v1/unblock"},
 	"revert":  {"/v1/revert", "/v1/revert/pages"},
 }
 

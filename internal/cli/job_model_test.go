@@ -59,8 +59,9 @@ type jobModel struct {
 	baseDirectory string
 }
 
-// TestJobsAgreeWithModel interrupts, repeats and overlaps initial loads, backups, restores and reverts. Whenever
-// a job exits with 0, the index must equal the model. A backup is checked by the restores and reverts that use it.
+// TestJobsAgreeWithModel interrupts, repeats and overlaps initial loads, backups, restores, reverts, blocks
+// and exports. Whenever a job exits with 0, the index must equal the model. A backup is checked by the restores and
+// reverts that use it.
 func TestJobsAgreeWithModel(t *testing.T) {
 	t.Parallel()
 	for seed := *firstJobSeed; seed < *firstJobSeed+*jobSeedCount; seed++ {
@@ -77,6 +78,9 @@ func TestJobsAgreeWithModel(t *testing.T) {
 				jobs[m.random.IntN(len(jobs))]()
 			}
 			m.runRestore()
+			m.runBlock()
+			m.runExport(1)
+			m.runExport(2 + m.random.IntN(3))
 		})
 	}
 }
@@ -106,8 +110,12 @@ func (m *jobModel) writeCrawl() (directory string) {
 
 func (m *jobModel) requireIndexEqualsModel() {
 	m.deliverDelayedRequests(m.random)
+	m.requireLinksEqualModel(m.getGateway().exportVerifiedViews(m.t)[api.FileInlinks])
+}
+
+func (m *jobModel) requireLinksEqualModel(exportedLines string) {
 	var links []string
-	for line := range strings.Lines(m.getGateway().exportVerifiedViews(m.t)[api.FileInlinks]) {
+	for line := range strings.Lines(exportedLines) {
 		var link struct{ Source, Target string }
 		require.NoError(m.t, json.Unmarshal([]byte(line), &link))
 		links = append(links, link.Source+" "+link.Target)
@@ -170,6 +178,43 @@ func (m *jobModel) runRevert() {
 	directory := m.selectBackup()
 	m.pages = maps.Clone(m.pagesByBackup[directory])
 	m.runPartitions(nil, "revert", "--from-backup", directory, "--restart", "--accept-other-index")
+}
+
+// runBlock blocks and unblocks a target. No request is delayed, since that would be a new command.
+func (m *jobModel) runBlock() {
+	faults := []jobFault{faultKillBeforeRequest, faultKillAfterRequest, faultLoseResponse, faultOverlap}
+	unblocked, blocked := m.pages, pageModel{}
+	for source, targets := range unblocked {
+		blocked[source] = targets[:1]
+	}
+	for _, command := range []string{"block", "unblock"} {
+		arguments := []string{command, "--domain", "target.example"}
+		position := faultPosition{faultPathsByCommand[command][0], 1}
+		if m.runAttempt(faults[m.random.IntN(len(faults))], position, arguments).exitCode != exitSuccess {
+			m.runAttempt(faultNone, faultPosition{}, arguments).requireExitCode(m.t, exitSuccess)
+		}
+		m.pages, blocked = blocked, unblocked
+		m.requireIndexEqualsModel()
+	}
+}
+
+// runExport checks the files of all partitions together.
+func (m *jobModel) runExport(partitionCount int) {
+	snapshot := m.getGateway().waitForSnapshot(m.t)
+	var directories []string
+	var commands sync.WaitGroup
+	for index := range partitionCount {
+		directories = append(directories, m.t.TempDir())
+		random := rand.New(rand.NewPCG(m.random.Uint64(), 0))
+		arguments := []string{
+			"export", "--resume", "--output-dir", directories[index],
+			"--snapshot", snapshot, "--partition", fmt.Sprintf("%d/%d", index+1, partitionCount),
+		}
+		commands.Go(func() { m.runUntilSuccess(random, commandFaults, arguments) })
+	}
+	commands.Wait()
+	require.False(m.t, m.t.Failed())
+	m.requireLinksEqualModel(strings.Join(readSortedLines(m.t, directories...)[api.FileInlinks], ""))
 }
 
 func (m *jobModel) selectBackup() (directory string) {

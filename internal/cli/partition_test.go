@@ -11,14 +11,17 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/parquet-go/parquet-go"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/gateway/plan"
 )
 
 const testPartitionCount = 4
@@ -93,6 +96,47 @@ func TestExportPartitionsHaveEachRowOnceWhileShardsSplit(t *testing.T) {
 	}
 	require.Equal(t, system.exportSortedLines(t), readSortedLines(t, directories...))
 	system.runCommand(t, "export", "--partition", "1/2", "--output-dir", t.TempDir()).requireExitCode(t, exitUsage)
+}
+
+// The first partition is held at its first segment of the pages, until the second has ended.
+func TestFasterExportPartitionTakesSegmentsOfSlowerOne(t *testing.T) {
+	t.Parallel()
+	system, _ := startSpreadIndex(t)
+	snapshot := system.waitForSnapshot(t)
+	// An index this small gets one segment for each partition, so the test stores the plan.
+	spans := []plan.Span{{End: []byte("com.a/s/3")}, {End: []byte("com.m")}, {End: []byte("d")}, {}}
+	for index := 1; index < len(spans); index++ {
+		spans[index].Start = spans[index-1].End
+	}
+	timestamp, _, _ := strings.Cut(snapshot, ".")
+	_, err := plan.LoadOrStore(t.Context(), system.client, plan.Kind{Name: "export", PlansPerJob: 1}, timestamp+"/2/pg/ ",
+		func() ([]plan.Span, error) { return spans, nil })
+	require.NoError(t, err)
+
+	exportURLs := func(gateway testGateway, partition string) (urls []string) {
+		directory := t.TempDir()
+		result := gateway.runCommand(t, "export", "--files", "pages", "--format", "parquet", "--snapshot", snapshot,
+			"--partition", partition, "--output-dir", directory)
+		assert.Equal(t, exitSuccess, result.exitCode, result.stderr)
+		records, err := parquet.ReadFile[struct {
+			URL string `parquet:"url"`
+		}](filepath.Join(directory, "pages.parquet"))
+		assert.NoError(t, err)
+		for _, record := range records {
+			urls = append(urls, record.URL)
+		}
+		return slices.Sorted(slices.Values(urls))
+	}
+	exportSecond := sync.OnceValue(func() []string { return exportURLs(system.testGateway, "2/2") })
+	hold := func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		exportSecond()
+		forward.ServeHTTP(response, request)
+	}
+	first := exportURLs(system.interceptRequests(t, "/v1/export/", hold), "1/2")
+	require.Less(t, len(first), 20)
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, exportSecond())))), 60)
+	require.Len(t, exportSecond(), 60-len(first))
+	require.Equal(t, first, exportURLs(system.testGateway, "1/2"), "a rerun has the same rows")
 }
 
 func TestFilteredExportReplacesAllFilesByThoseOfTheFilter(t *testing.T) {

@@ -5,22 +5,18 @@ import (
 	"compress/gzip"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"net/http"
-	"net/http/httptest"
 	"path/filepath"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/jobs/export"
 	"github.com/cutwater/cutwater/internal/jobs/loader"
 	"github.com/cutwater/cutwater/internal/jobs/location"
 	"github.com/cutwater/cutwater/internal/jobs/location/s3test"
@@ -110,7 +106,8 @@ func TestS3ServesAllCommands(t *testing.T) {
 		}
 		var isComplete atomic.Bool
 		server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
-			assert.True(t, request.Method != http.MethodDelete || isComplete.Load(), request.URL)
+			isCheck := strings.Contains(request.URL.Path, ".cutwater-lock-check-")
+			assert.True(t, request.Method != http.MethodDelete || isCheck || isComplete.Load(), request.URL)
 			if request.Method == http.MethodPut && strings.HasSuffix(request.URL.Path, "SHA256SUMS") {
 				isComplete.Store(true)
 			}
@@ -133,9 +130,9 @@ func TestS3ServesAllCommands(t *testing.T) {
 		gateway.requireSuccess(t, "export", "--output-dir", local, "--snapshot", result.Token.String())
 		entries, err := bucket.GetSubdirectory("export").ListEntries(t.Context())
 		require.NoError(t, err)
-		require.Equal(t, exportRecordName, entries[0].Name())
-		require.Len(t, entries[1:], len(api.ListExportFiles()))
-		for _, entry := range entries[1:] {
+		require.Equal(t, export.RecordName, entries[0].Name())
+		require.Len(t, entries[2:], len(api.ListExportFiles()), "the second is the state of the file set")
+		for _, entry := range entries[2:] {
 			expected, localErr := location.ReadFile(t.Context(), location.Local(local), entry.Name())
 			actual, err := location.ReadFile(t.Context(), bucket, "export/"+entry.Name())
 			require.NoError(t, errors.Join(localErr, err))
@@ -157,82 +154,4 @@ func TestS3ServesAllCommands(t *testing.T) {
 		t.Setenv("AWS_ACCESS_KEY_ID", "")
 		requireFailures(testBucketURL+"/crawl", "found no S3 credentials")
 	})
-}
-
-// Failure: a file of an earlier snapshot appears beside those of a complete export.
-func TestS3DelayedUploadAddsNoFileToLaterExport(t *testing.T) {
-	server, gateway := s3test.Start(t), startIndex(t)
-	gateway.indexLines(t, sampleLines...)
-	const outputURL = testBucketURL + "/export"
-	deliverRequest := make(chan func(), 1)
-	server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
-		// Only the request that makes an object appear has this condition.
-		if !strings.HasSuffix(request.URL.Path, api.FileDomains) || request.Header.Get("If-None-Match") == "" {
-			forward.ServeHTTP(response, request)
-			return
-		}
-		body, _ := io.ReadAll(request.Body)
-		delayed := request.Clone(t.Context())
-		delayed.Body, request.Body = io.NopCloser(bytes.NewReader(body)), http.NoBody
-		deliverRequest <- func() { forward.ServeHTTP(httptest.NewRecorder(), delayed) }
-		s3test.RefuseRequest(http.StatusForbidden, "AccessDenied")(response, request, forward)
-	})
-	gateway.runCommand(t, "export", "--output-dir", outputURL, "--files", "domains").requireExitCode(t, exitFailure)
-	// The request arrives as soon as the next export has published its file.
-	var isPublished atomic.Bool
-	deliverOnce := sync.OnceFunc(<-deliverRequest)
-	server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
-		if isPublished.Load() {
-			deliverOnce()
-		} else if strings.HasSuffix(request.URL.Path, api.FileClusters) && request.Header.Get("If-None-Match") != "" {
-			isPublished.Store(true)
-		}
-		forward.ServeHTTP(response, request)
-	})
-	gateway.requireSuccess(t, "export", "--output-dir", outputURL, "--files", "clusters")
-	require.True(t, isPublished.Load())
-	directory, err := location.Open(t.Context(), outputURL)
-	require.NoError(t, err)
-	_, err = location.ReadFile(t.Context(), directory, api.FileDomains)
-	require.ErrorIs(t, err, fs.ErrNotExist)
-}
-
-// Without the abort, a delayed upload could add an omitted file to the export.
-func TestS3ExportFailsIfItCannotAbortUploads(t *testing.T) {
-	server, gateway := s3test.Start(t), startIndex(t)
-	gateway.indexLines(t, sampleLines...)
-	const outputURL = testBucketURL + "/export"
-	gateway.requireSuccess(t, "export", "--output-dir", outputURL)
-	server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
-		if request.Method == http.MethodGet && request.URL.Query().Has("uploads") {
-			s3test.RefuseRequest(http.StatusForbidden, "AccessDenied")(response, request, forward)
-		} else {
-			forward.ServeHTTP(response, request)
-		}
-	})
-	result := gateway.runCommand(t, "export", "--output-dir", outputURL, "--files", "clusters").requireExitCode(t, exitFailure)
-	require.Contains(t, result.stderr, "s3:ListBucketMultipartUploads")
-	directory, err := location.Open(t.Context(), outputURL)
-	require.NoError(t, err)
-	for _, name := range api.ListExportFiles() {
-		_, err = location.ReadFile(t.Context(), directory, name)
-		require.NoError(t, err)
-	}
-}
-
-// Failure: the checkpoint of a complete export remains, and each --resume publishes its snapshot again.
-func TestS3ExportDiscardsItsCheckpointAtHighLatency(t *testing.T) {
-	server, gateway := s3test.Start(t), startIndex(t)
-	gateway.indexLines(t, sampleLines[0])
-	arguments := []string{"export", "--json", "--fresh", "--resume", "--output-dir", testBucketURL + "/export"}
-	server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
-		if strings.Contains(request.URL.Query().Get("prefix"), location.StagingDirectoryName) {
-			time.Sleep(exportCleanupTimeout)
-		}
-		forward.ServeHTTP(response, request)
-	})
-	gateway.requireSuccess(t, arguments...)
-	server.SetInterceptor(nil)
-	gateway.indexLines(t, sampleLines...)
-	require.EqualValues(t, len(sampleLines), decodeResult[exportResult](t, gateway.requireSuccess(t, arguments...)).RowCounts[api.FilePages])
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/api"
 	"github.com/cutwater/cutwater/internal/jobs/backup"
+	"github.com/cutwater/cutwater/internal/jobs/export"
 )
 
 func mergeBackup(t *testing.T, inputDirectory, outputDirectory string) {
@@ -110,7 +111,7 @@ func TestExportKeepsCrawlInputBesideUnrecordedExport(t *testing.T) {
 	gateway.indexLines(t, sampleLines...)
 	arguments := []string{"export", "--output-dir", directory, "--files", "domains"}
 	gateway.requireSuccess(t, arguments...)
-	require.NoError(t, os.Remove(filepath.Join(directory, exportRecordName)))
+	require.NoError(t, os.Remove(filepath.Join(directory, export.RecordName)))
 	const crawl = `{"url":"https://example.com/","fetched_at":"2026-01-01T00:00:00Z","links":[]}` + "\n"
 	require.NoError(t, os.WriteFile(filepath.Join(directory, api.FilePages), []byte(crawl), 0o666))
 	gateway.runCommand(t, arguments...).requireExitCode(t, exitFailure)
@@ -133,16 +134,16 @@ func TestExportReplacesFilesWithOutdatedRecord(t *testing.T) {
 	arguments := []string{"export", "--output-dir", directory}
 	gateway.indexLines(t, sampleLines[0])
 	gateway.requireSuccess(t, arguments...)
-	outdatedRecord, err := os.ReadFile(filepath.Join(directory, exportRecordName))
+	outdatedRecord, err := os.ReadFile(filepath.Join(directory, export.RecordName))
 	require.NoError(t, err)
 	gateway.indexLines(t, sampleLines...)
 	gateway.requireSuccess(t, arguments...)
-	require.NoError(t, os.WriteFile(filepath.Join(directory, exportRecordName), outdatedRecord, 0o666))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, export.RecordName), outdatedRecord, 0o666))
 	require.Contains(t, gateway.requireSuccess(t, arguments...).stderr, ".replaced-")
 
 	// Beside the recorded views, other pages are not those of an export.
 	editFile(t, filepath.Join(directory, api.FilePages), removeLastByte)
-	require.Contains(t, gateway.runCommand(t, arguments...).requireExitCode(t, exitFailure).stderr, exportRecordName)
+	require.Contains(t, gateway.runCommand(t, arguments...).requireExitCode(t, exitFailure).stderr, export.RecordName)
 }
 
 func TestExportKeepsCopyOfEditedView(t *testing.T) {

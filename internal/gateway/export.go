@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/cutwater/cutwater/internal/api"
 	"github.com/cutwater/cutwater/internal/gateway/export"
 	"github.com/cutwater/cutwater/linkindex"
+	"github.com/cutwater/cutwater/scheduler"
 )
 
 func (s *service) handlePlanExport(ctx context.Context, incoming *request) (any, error) {
@@ -24,7 +26,8 @@ func (s *service) handlePlanExport(ctx context.Context, incoming *request) (any,
 	options, optionsErr := incoming.getReadOptions()
 	partition, partitionErr := incoming.getPartition()
 	format, formatErr := incoming.getChoice("format", []string{string(api.FormatJSONLines), string(api.FormatParquet)})
-	if err := cmp.Or(optionsErr, filterErr, partitionErr, formatErr); err != nil {
+	splitsParquet, splitErr := incoming.getBool("split_parquet")
+	if err := cmp.Or(optionsErr, filterErr, partitionErr, formatErr, splitErr); err != nil {
 		return nil, err
 	}
 	if !partition.IsWhole() && options.Exact.IsZero() {
@@ -44,7 +47,7 @@ func (s *service) handlePlanExport(ctx context.Context, incoming *request) (any,
 		release()
 		return nil, err
 	}
-	files, err := export.PlanFiles(ctx, source, fileNames, partition)
+	files, err := export.PlanFiles(ctx, source, fileNames, partition, splitsParquet)
 	if errors.Is(err, client.ErrOverloaded) {
 		// The refusal may last until garbage collection proceeds, which the pins of retries would prevent.
 		release()
@@ -53,6 +56,36 @@ func (s *service) handlePlanExport(ctx context.Context, incoming *request) (any,
 	// The requests for segments take the pin over, on whichever gateway they arrive.
 	s.releaseAfter(cursorPinTimeout, release)
 	return api.ExportPlan{Files: files, Snapshot: s.describeSnapshot(snapshot.Token()), RankingStatus: ranking}, err
+}
+
+func (s *service) handleClaimSegment(ctx context.Context, incoming *request) (any, error) {
+	fileName := incoming.parameters.Get("file")
+	filter, filterErr := s.getFilter(ctx, incoming)
+	options, optionsErr := incoming.getReadOptions()
+	partition, partitionErr := incoming.getPartition()
+	index, indexErr := incoming.getInteger("index", 0, 0, math.MaxInt32)
+	if err := cmp.Or(filterErr, optionsErr, partitionErr, indexErr); err != nil {
+		return nil, err
+	} else if export.FindFile(fileName) == nil || partition.IsWhole() || options.Exact.IsZero() {
+		return nil, newInvalidRequestError("expected an export file, a snapshot and one of several partitions, "+
+			"found file %.100q and partition %s", fileName, partition)
+	}
+	// The claims are deleted once the snapshot is unreadable, and must not then begin again.
+	incoming.snapshotRanges = listExportRanges([]string{fileName}, filter)
+	snapshot, release, err := s.openPinnedSnapshot(ctx, options, incoming.snapshotRanges...)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	source := export.Source{Cluster: s.cluster, Index: s.index, Snapshot: snapshot, Filter: filter}
+	segment, err := export.ClaimSegment(ctx, source, fileName, partition, int(index))
+	if errors.Is(err, scheduler.ErrInvalidClaim) {
+		return nil, newInvalidRequestError("parameter index: %v", err)
+	} else if err == nil && !options.Exact.HasSameTimeline(s.cluster.GetTimeline().NewToken(snapshot.Timestamp())) {
+		return nil, newError(api.CodeSnapshotTooOld, "the cluster has restarted since snapshot %s, and may have lost "+
+			"the division between the partitions; run all of them with a new snapshot", options.Exact)
+	}
+	return api.SegmentClaim{Segment: segment}, err
 }
 
 // selectExportFiles returns the files of the parameter files, or else all that the index has.

@@ -479,6 +479,10 @@ paths:
           in: query
           description: The files, with or without their extension and with commas between them. The default is all that the index has.
           schema: {type: string}
+        - name: split_parquet
+          in: query
+          description: Give a large Parquet file several segments. Each is a Parquet file, so they cannot be concatenated.
+          schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/domain"
         - $ref: "#/components/parameters/url_prefix"
         - $ref: "#/components/parameters/partition"
@@ -492,6 +496,34 @@ paths:
         "200":
           description: The plan. Its snapshot stays pinned for a minute, and after each request for a segment for as long as it is old, and at least a minute.
           content: {application/json: {schema: {$ref: "#/components/schemas/ExportPlan"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/export-claim:
+    post:
+      operationId: claimExportSegment
+      tags: [queries]
+      summary: Get the next segment of a partition, so that a faster partition exports more
+      description: |
+        If all partitions request their segments here, and not from `/v1/export`, they together get each
+        row exactly once. The answer for an `index` never changes. `snapshot` and `partition` are required.
+      parameters:
+        - {name: file, in: query, required: true, description: A file of the plan., schema: {type: string}}
+        - name: index
+          in: query
+          description: The number of segments of this file that the partition has received.
+          schema: {type: integer, minimum: 0, default: 0}
+        - $ref: "#/components/parameters/domain"
+        - $ref: "#/components/parameters/url_prefix"
+        - $ref: "#/components/parameters/partition"
+        - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/index_id"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The segment, unless the partition has no more.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SegmentClaim"}}}
         "429": {$ref: "#/components/responses/RetryableError"}
         "503": {$ref: "#/components/responses/RetryableError"}
         default: {$ref: "#/components/responses/Error"}
@@ -2714,6 +2746,10 @@ components:
         observers: {type: array, items: {$ref: "#/components/schemas/ObserverStatus"}, description: "Those that programs have registered, and `ranking` while it has blocked rows."}
         index_error: {type: string}
         jobs: {type: array, items: {$ref: "#/components/schemas/JobProgress"}, description: Absent if there are none.}
+    SegmentClaim:
+      type: object
+      properties:
+        segment: {$ref: "#/components/schemas/Segment"}
     JobProgress:
       type: object
       required: [name, phase, fraction, count, rate, unit]

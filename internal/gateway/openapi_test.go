@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -38,6 +39,7 @@ var typeBySchemaName = map[string]any{
 	"BlockResponse":        api.BlockResponse{},
 	"BlockListVersion":     api.BlockListVersion{},
 	"BlocksResponse":       api.BlocksResponse{},
+	"SegmentClaim":         api.SegmentClaim{},
 	"JobsResponse":         api.JobsResponse{},
 	"JobProgress":          scheduler.Progress{},
 	"PageBlocksResponse":   api.PageBlocksResponse{},
@@ -254,6 +256,11 @@ func TestEveryOperationConformsToTheDocument(t *testing.T) {
 	send(http.MethodPost, "/v1/expire?not_seen_since=2020-01-01T00:00:00Z&dry_run=true", "", "")
 	send(http.MethodPost, "/v1/revert?domain=a.com&to="+timestamp, "", "")
 	require.Contains(t, send(http.MethodPost, "/v1/revert/pages?backup=b&dry_run=true", "application/json", `{"start_row":"","end_row":"/w==","pages":[],"last":true}`), `"action":"removed"`)
+	for index := range 2 {
+		target := fmt.Sprintf("/v1/export-claim?file=pages.jsonl&partition=1/9&index=%d&snapshot=", index)
+		claim := send(http.MethodPost, target+timestamp, "", "")
+		require.Equal(t, index == 0, strings.Contains(claim, "range"), claim)
+	}
 	const report = `{"name":"export","phase":"copying","fraction":0.5,"count":9,"rate":3,"unit":"bytes","remaining_ms":3}`
 	send(http.MethodPost, "/v1/jobs/report?id=1", "application/json", report)
 	for _, target := range []string{"/v1/jobs", "/v1/status"} {

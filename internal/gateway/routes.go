@@ -58,6 +58,9 @@ func listRoutes() []route {
 	reading := func(names ...string) []string {
 		return append(names, "fresh", "min_snapshot", "snapshot", "indexed_through", "index_id")
 	}
+	planParameters := reading("format", "files", "domain", "url_prefix", "partition", "split_parquet")
+	claimParameters := []string{"file", "index", "domain", "url_prefix", "partition", "snapshot", "index_id"}
+	exportClaims := newConcurrencyLimit("claims of export segments", 40)
 	return []route{
 		{get, "/v1/ready", public, (*service).handleReady, nil, 0, nil},
 		{post, "/v1/ingest", write, (*service).handleIngest, []string{"priority", "create_checkpoint", "assume_get", "ignore_digests"}, 0, nil},
@@ -77,7 +80,8 @@ func listRoutes() []route {
 		{get, "/v1/top/domains", read, (*service).handleTopDomains, reading("limit"), queryTimeout, queries},
 		{get, "/v1/top/clusters", read, (*service).handleTopClusters, reading("limit"), queryTimeout, queries},
 		{post, "/v1/lookup", read, (*service).handleLookup, reading(followRedirectsParameter), queryTimeout, lookups},
-		{get, "/v1/export", read, (*service).handlePlanExport, reading("format", "files", "domain", "url_prefix", "partition"), 0, newConcurrencyLimit("export plans", 16)},
+		{get, "/v1/export", read, (*service).handlePlanExport, planParameters, 0, newConcurrencyLimit("export plans", 16)},
+		{post, "/v1/export-claim", read, (*service).handleClaimSegment, claimParameters, queryTimeout, exportClaims},
 		{get, "/v1/export/{file}", read, (*service).handleExport, reading("row_count", "domain", "url_prefix", "range"), 0, exportStreams},
 		{get, "/v1/changes", read, (*service).handleChanges, []string{"feed", "since", "until", "since_time", "until_time", "views", "domain", "url_prefix", "partition", "totals", "interval", "index_id"}, 0, newConcurrencyLimit("change feeds", 64)},
 		{get, "/v1/feeds", read, (*service).handleListFeeds, nil, queryTimeout, feedRequests},

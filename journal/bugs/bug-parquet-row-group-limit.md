@@ -11,3 +11,5 @@
 **Test.** `TestFileWithTooManyRowGroupsFailsWithAdvice`.
 
 **Cost.** None.
+
+**Large pages lowered the limit.** Each page of over 2 MiB ended its row group, because the encoder seemed unable to free its buffers. A file of such pages would have failed near 1 GiB. A heap profile showed the real cause: the statistics in the header of the last data page point into its buffer. Without those optional statistics, an encoder keeps 4 MB after pages of 10 MB, against 19 MB, and no row group ends early. The test is `TestLargePagesShareRowGroupWithoutRetainedBuffers`.

@@ -23,7 +23,7 @@ Ownership only saves work. Three rules give safety:
 
 1. A step of a task commits its effects and the task's row in one transaction. So the row never claims more than was done, and of two concurrent steps one conflicts.
 2. The rows of a plan have its ID in their keys. The transaction that replaces a plan deletes them, which fences every attempt of the old one.
-3. A phase ends in a transaction that finds no task row. That transaction, like every other on the record, checks the job's version. The version includes the cluster's history and timeline, so a restore or a rollback starts the job again.
+3. A phase ends in a transaction that finds no task row. That transaction, like every other on the record, checks the job's version. The version includes the cluster's history, so a restore or a recovery starts the job again. In a new timeline, a process discards what it holds in memory.
 
 One owner is enough: it only scans keys and sends notifications, or later requests to stores. With a claim by each worker on one row, 65,536 tasks in five minutes would need 220 serial transactions a second.
 
@@ -31,7 +31,7 @@ One owner is enough: it only scans keys and sends notifications, or later reques
 
 The version of a sweep is the timestamp of the block's cell. Each caller fences the older block lists, runs or awaits the job, waits for the observer, and writes the final state if the version is unchanged. A repair restarts a sweep by rewriting the cell. The cursor of an earlier release is ignored, so its sweep starts again.
 
-All tasks share one window of pending notifications. It grows while they are processed promptly, and shrinks otherwise, so a sweep takes the capacity that ingest leaves.
+All tasks share one window of pending notifications. It grows while they are processed promptly, and shrinks otherwise, so a sweep takes the capacity that ingest leaves. No shard has more than 6,144 pending.
 
 ### Partitions
 
@@ -47,14 +47,17 @@ Each partition has a home range of the tasks, and takes them from the front. The
 The names of an export's files are documented, so they cannot be new each time. Only staged state has new names. A local directory is locked through a file, which NFS and FUSE forward to the server. In S3 an export uses no lock or clock:
 
 1. Every write to a documented name is a multipart upload, and all are created first.
-2. The export replaces the record `.cutwater-export-files`, on the condition that it is unchanged since the export began.
-3. It aborts all other uploads of those names. No earlier export can write after that.
-4. It overwrites each earlier file with a placeholder that no reader parses, and then completes its own uploads. So a kill never leaves files of two snapshots, and nothing is deleted.
-5. It deletes the earlier files that it does not replace. The record of step 2 lists them.
-6. It replaces the record again, conditionally. A name stays on the list unless its deletion was answered at the first attempt. A later export refuses to write a listed name, because that deletion may still arrive.
+2. The export replaces the object `.cutwater-export-state`, on the condition that it is unchanged since the export began.
+3. It aborts all other uploads of the documented names. No earlier export can write after that.
+4. It overwrites each earlier file with a placeholder that no reader parses, and then completes its own uploads. So a kill never leaves files of two snapshots, and nothing is deleted. The placeholder's upload is created before the file's, since a server may order uploads by their creation.
+5. It deletes an earlier file only if it does not replace it. The state lists the name before the request, and until a response shows that no attempt is outstanding. An export refuses to write a listed name.
+6. It replaces the state again, with a new generation. That voids every checkpoint, so no result depends on deleting one.
+
+A Parquet file is its segments, each a whole Parquet file, and one more footer that lists the row groups of all. So it is claimed and resumed like JSON Lines, and nothing is decoded. Such a file has no page index.
 
 | Rejected | Why |
 |---|---|
 | Refusing a prefix that has an export | It breaks scheduled exports. |
+| Giving the files new names, with a manifest | Users' programs read the documented names. |
 | Conditional deletions | MinIO ignores the condition, and equal content has an equal tag. |
 | Spooling each task, so that a file has concurrent tasks | A task of 1 GiB is about 5 GB of JSON. A file keeps one stream, which the gateway fills from eight scans. |

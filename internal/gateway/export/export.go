@@ -17,6 +17,9 @@ import (
 // scanParallelism bounds the ranges that one response scans and encodes at once.
 const scanParallelism = 8
 
+// minScanBytes divides the smallest segment between all of those scans.
+const minScanBytes = minSegmentBytes / scanParallelism
+
 // Source is what an export reads.
 type Source struct {
 	Cluster  *client.Client
@@ -84,7 +87,7 @@ func addFiles[Row, Record any](fileName string, scan linkindex.BulkScan[Row], ap
 // encodeRows scans rows on up to scanParallelism goroutines, each with its own encoder,
 // and returns the number of results.
 func encodeRows[Row any](ctx context.Context, source Source, scan linkindex.BulkScan[Row], rows client.Range, newEncoder func() rowEncoder[Row]) (int64, error) {
-	pieces, err := source.Cluster.CutRange(ctx, rows, 2*scanParallelism)
+	pieces, err := source.Cluster.CutRangeBySize(ctx, rows, minScanBytes, 2*scanParallelism)
 	if err != nil {
 		return 0, err
 	}

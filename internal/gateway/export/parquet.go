@@ -44,6 +44,9 @@ func newParquetFile[Row, Record any](output io.Writer, snapshot client.Token, ne
 	return &parquetFile[Row, Record]{newRecord: newRecord, writer: parquet.NewGenericWriter[Record](output,
 		parquet.Compression(parquetCodec),
 		parquet.DataPageVersion(1),
+		// The statistics in a page's header would keep its buffer, of up to 16 MiB, until the next page. Readers
+		// use those of the page index and of the row groups.
+		parquet.DataPageStatistics(false),
 		parquet.DefaultEncodingFor(parquet.ByteArray, &parquet.Plain),
 		parquet.KeyValueMetadata(snapshotMetadataKey, snapshot.String()),
 	)}
@@ -72,12 +75,6 @@ func (e *rowGroupEncoder[Row, Record]) addRow(row Row) error {
 	e.records = append(e.records, record)
 	if e.recordBytes += stringBytes + recordOverheadBytes; e.recordBytes < recordBatchBytes {
 		return nil
-	}
-	if stringBytes > maxRetainedBytes {
-		// The buffers of a row group never shrink.
-		err := e.flushRows()
-		e.rowGroup = e.file.beginRowGroup()
-		return err
 	}
 	if err := e.encodeRecords(); err != nil || e.rowGroup.Size() < rowGroupBytes {
 		return err

@@ -12,20 +12,31 @@ import (
 	"github.com/cutwater/cutwater/internal/api"
 	"github.com/cutwater/cutwater/internal/gateway/plan"
 	"github.com/cutwater/cutwater/linkindex"
+	"github.com/cutwater/cutwater/scheduler"
 )
 
 const (
-	// segmentBytes of stored rows take some seconds to export, which is what a failure loses.
-	segmentBytes = 1 << 30
-	// piecesPerShard cuts the largest shards into pieces of less than segmentBytes.
+	// maxSegmentBytes of stored rows take some seconds to export, which is what a failure loses.
+	maxSegmentBytes = 1 << 30
+	// Each partition has segmentsPerPartition, so that all end together and can estimate their progress, unless
+	// those would have less than minSegmentBytes, which is worth a claim and keeps all scans of a response busy.
+	segmentsPerPartition, minSegmentBytes = 16, 32 << 20
+	// maxSegmentCount lets the boundaries of a table fit in one cell.
+	maxSegmentCount = 32_768
+	// piecesPerShard cuts the largest shards into pieces of less than maxSegmentBytes.
 	piecesPerShard = 256
 	// tableCount is the number of tables of the files. Links and their counts share one.
 	tableCount = 6
 )
 
-// PlanFiles returns those of fileNames to which the filter of source applies, with the segments
-// of one partition. The segments of all partitions have each row exactly once.
-func PlanFiles(ctx context.Context, source Source, fileNames []string, partition client.Partition) ([]api.PlannedFile, error) {
+var planKind = plan.Kind{Name: "export", PlansPerJob: tableCount}
+
+// PlanFiles returns those of fileNames to which the filter of source applies, with an equal share of their
+// segments. The shares of all partitions have each row exactly once. Parquet files cannot be concatenated,
+// so each has one segment unless splitsParquet is set.
+func PlanFiles(
+	ctx context.Context, source Source, fileNames []string, partition client.Partition, splitsParquet bool,
+) ([]api.PlannedFile, error) {
 	if err := source.Filter.Validate(); err != nil {
 		return nil, err
 	}
@@ -35,44 +46,90 @@ func PlanFiles(ctx context.Context, source Source, fileNames []string, partition
 		if errors.Is(err, linkindex.ErrInvalidFilter) {
 			continue
 		}
-		spans, err := cutPartition(ctx, source, rows, api.GetExportFormat(fileName), partition)
-		if err == nil && files == nil {
-			rows.Start = string(spans[0].Start)
-			err = CheckRange(ctx, source.Snapshot, rows)
-		}
+		spans, err := cutTable(ctx, source, rows, partition.GetCount())
 		if err != nil {
-			return nil, fmt.Errorf("cut table %s into ranges: %w", rows.Table, err)
+			return nil, err
+		}
+		count := partition.GetCount()
+		spans = spans[partition.Index*len(spans)/count : (partition.Index+1)*len(spans)/count]
+		if len(spans) == 0 {
+			// A span without rows still yields a valid file.
+			spans = []plan.Span{{Start: []byte{0}, End: []byte{0}}}
+		}
+		if rows.Start = string(spans[0].Start); files == nil {
+			if err := CheckRange(ctx, source.Snapshot, rows); err != nil {
+				return nil, fmt.Errorf("read table %s: %w", rows.Table, err)
+			}
+		}
+		if api.GetExportFormat(fileName) == api.FormatParquet && !splitsParquet {
+			for _, span := range spans[1:] {
+				spans[0].End, spans[0].ByteCount = span.End, spans[0].ByteCount+span.ByteCount
+			}
+			spans = spans[:1]
 		}
 		file := api.PlannedFile{Name: fileName}
 		for _, span := range spans {
-			bounds := base64.RawURLEncoding.EncodeToString(span.Start) + "." + base64.RawURLEncoding.EncodeToString(span.End)
-			file.Segments = append(file.Segments, api.Segment{Range: bounds, ByteCount: span.ByteCount})
+			file.Segments = append(file.Segments, convertSpan(span))
 		}
 		files = append(files, file)
 	}
 	return files, nil
 }
 
-func cutPartition(ctx context.Context, source Source, rows client.Range, format api.ExportFormat, partition client.Partition) ([]plan.Span, error) {
-	if !partition.IsWhole() {
-		name := fmt.Sprintf("%s/%d/%s/%s %s", source.Snapshot.Timestamp(), partition.Count, rows.Table, source.Filter.Domain, source.Filter.URLPrefix)
-		shares, err := plan.LoadOrStore(ctx, source.Cluster, plan.Kind{Name: "export", PlansPerJob: tableCount}, name, func() ([]plan.Span, error) {
-			pieces, err := source.Cluster.CutRange(ctx, rows, piecesPerShard)
-			return plan.JoinPieces(pieces, partition.Count), err
-		})
-		if err != nil || partition.Index >= len(shares) {
-			// A span without rows still yields a valid file.
-			return []plan.Span{{Start: []byte{0}, End: []byte{0}}}, err
+// ClaimSegment is api.Client.ClaimSegment. Each partition has at least one segment, which may have no rows.
+func ClaimSegment(
+	ctx context.Context, source Source, fileName string, partition client.Partition, index int,
+) (*api.Segment, error) {
+	rows, err := FindFile(fileName).GetRange(source.Filter)
+	if err != nil {
+		return nil, err
+	}
+	spans, err := cutTable(ctx, source, rows, partition.Count)
+	if err != nil {
+		return nil, err
+	}
+	// Partitions that differ in their format still have each row once.
+	name := api.FormatJSONLines.GetFileName(fileName) + "/" + formatPlanName(source, rows, partition.Count)
+	claim := scheduler.Claim{
+		Row: plan.GetClaimRow(name), TaskCount: max(len(spans), partition.Count), Partition: partition, Index: index,
+	}
+	switch spanIndex, exists, err := linkindex.NewScheduler(source.Cluster).ClaimTask(ctx, claim); {
+	case err != nil || !exists:
+		return nil, err
+	case spanIndex >= len(spans):
+		return &api.Segment{Range: api.EmptySegmentRange}, nil
+	default:
+		return new(convertSpan(spans[spanIndex])), nil
+	}
+}
+
+func convertSpan(span plan.Span) api.Segment {
+	bounds := base64.RawURLEncoding.EncodeToString(span.Start) + "." + base64.RawURLEncoding.EncodeToString(span.End)
+	return api.Segment{Range: bounds, ByteCount: span.ByteCount}
+}
+
+func formatPlanName(source Source, rows client.Range, partitionCount int) string {
+	filter := source.Filter
+	return fmt.Sprintf("%s/%d/%s/%s %s",
+		source.Snapshot.Timestamp(), partitionCount, rows.Table, filter.Domain, filter.URLPrefix)
+}
+
+// cutTable returns the segments of rows. Those of several partitions are stored, so that all get the same.
+func cutTable(ctx context.Context, source Source, rows client.Range, partitionCount int) ([]plan.Span, error) {
+	cutRows := func() ([]plan.Span, error) {
+		pieces, err := source.Cluster.CutRange(ctx, rows, piecesPerShard)
+		if err != nil {
+			return nil, fmt.Errorf("cut table %s into ranges: %w", rows.Table, err)
 		}
-		rows.Start, rows.End = string(shares[partition.Index].Start), string(shares[partition.Index].End)
+		totalBytes := plan.JoinPieces(pieces, 1)[0].ByteCount
+		count := min(segmentsPerPartition*partitionCount, int(totalBytes/minSegmentBytes))
+		count = max(count, partitionCount, int(totalBytes/maxSegmentBytes)+1)
+		return plan.JoinPieces(pieces, min(count, maxSegmentCount)), nil
 	}
-	pieces, err := source.Cluster.CutRange(ctx, rows, piecesPerShard)
-	spans := plan.JoinPieces(pieces, 1)
-	// Parquet files cannot be concatenated.
-	if err == nil && format == api.FormatJSONLines {
-		spans = plan.JoinPieces(pieces, int(spans[0].ByteCount/segmentBytes)+1)
+	if partitionCount == 1 {
+		return cutRows()
 	}
-	return spans, err
+	return plan.LoadOrStore(ctx, source.Cluster, planKind, formatPlanName(source, rows, partitionCount), cutRows)
 }
 
 // SelectSegment returns the part of rows that is in bounds, the Range of an api.Segment.

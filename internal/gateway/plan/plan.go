@@ -62,6 +62,9 @@ func (k Kind) buildKey(name string) client.Key {
 	return client.Key{Table: linkindex.MetadataTable, Row: rowPrefix + k.Name + "/" + name, Column: "v"}
 }
 
+// GetClaimRow returns a row for a scheduler.Claim. Its cells are kept for as long as those of a plan.
+func GetClaimRow(name string) string { return rowPrefix + "claims/" + name }
+
 // LoadOrStore returns the plan that the cluster has under name, after storing the result
 // of buildPlan if it has none. Sizes and shards change, so processes that cut a table on
 // their own would not agree. A plan is kept for as long as any earlier snapshot is readable.

@@ -13,7 +13,7 @@ import (
 	"github.com/cutwater/cutwater/internal/base/fileio"
 )
 
-// ErrLocked reports that another process holds Directory.Lock.
+// ErrLocked reports that another process holds Directory.Lock, or has published its own FileSet.
 var ErrLocked = errors.New("another command is writing to this directory")
 
 // Local is the Directory of a path.
@@ -26,21 +26,23 @@ func (d Local) getPath(name string) string { return filepath.Join(string(d), nam
 // GetSubdirectory implements Directory.
 func (d Local) GetSubdirectory(name string) Directory { return Local(d.getPath(name)) }
 
-// Lock implements Directory.
+// Lock implements Directory. It locks a file, since NFS and FUSE keep the lock of a directory on one machine.
+// The file stays: after its removal, two processes could lock different files with its name.
 func (d Local) Lock(ctx context.Context) (context.Context, func(), error) {
 	if err := createDirectory(filepath.Clean(string(d))); err != nil {
 		return nil, nil, err
 	}
-	directory, err := os.Open(string(d))
+	file, err := os.OpenFile(d.getPath(lockFileName), os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o666)
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := fileio.LockFile(directory); errors.Is(err, fileio.ErrLockHeld) {
-		return nil, nil, errors.Join(ErrLocked, directory.Close())
+	_ = file.Chmod(0o666) // Other users who may write to the directory need its lock too.
+	if err := fileio.LockFile(file); errors.Is(err, fileio.ErrLockHeld) {
+		return nil, nil, errors.Join(ErrLocked, file.Close())
 	} else if err != nil {
-		return nil, nil, errors.Join(err, directory.Close())
+		return nil, nil, errors.Join(err, file.Close())
 	}
-	return ctx, func() { _ = directory.Close() }, nil
+	return ctx, func() { _ = file.Close() }, nil
 }
 
 // createDirectory is a durable os.MkdirAll.
@@ -79,6 +81,9 @@ func resolvePath(path string) (string, error) {
 func (d Local) ListEntries(context.Context) (infos []fs.FileInfo, err error) {
 	entries, err := os.ReadDir(string(d))
 	for _, entry := range entries {
+		if entry.Name() == lockFileName {
+			continue
+		}
 		info, err := os.Stat(d.getPath(entry.Name()))
 		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ELOOP) || errors.Is(err, syscall.ENOTDIR) {
 			info, err = entry.Info()
@@ -125,8 +130,11 @@ func (d Local) WriteFile(_ context.Context, name string, content io.Reader) erro
 }
 
 // RemoveFile implements Directory.
-func (d Local) RemoveFile(_ context.Context, name string) (err error) {
+func (d Local) RemoveFile(ctx context.Context, name string) (err error) {
 	if name == "" {
+		if entries, err := d.ListEntries(ctx); err == nil && len(entries) == 0 {
+			_ = os.Remove(d.getPath(lockFileName)) // If it stays, so does the directory.
+		}
 		err = os.Remove(string(d))
 	} else {
 		err = d.changeFile(name, func(root *os.Root) error { return root.Remove(name) })

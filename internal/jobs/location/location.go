@@ -31,34 +31,12 @@ type Directory interface {
 	WriteFile(ctx context.Context, name string, content io.Reader) error
 	// RemoveFile durably removes a file or an empty subdirectory, if it exists.
 	RemoveFile(ctx context.Context, name string) error
-
-	// AppendStaged replaces all that follows staged by content. The result is durable.
-	AppendStaged(ctx context.Context, name string, staged Staged, content io.Reader) (Staged, error)
-	// HasStaged reports whether AppendStaged can continue after staged.
-	HasStaged(ctx context.Context, name string, staged Staged) (bool, error)
-	// PublishStaged makes a staged file appear under its name.
-	PublishStaged(ctx context.Context, name string, staged Staged) error
-	// AbortStaged keeps a PublishStaged of name that is still in transit from taking effect.
-	AbortStaged(ctx context.Context, name string) error
-	// DiscardStaged deletes what is staged of names, and StagingDirectoryName.
-	DiscardStaged(ctx context.Context, names []string) error
+	// OpenFileSet creates the directory. It may fail with ErrLocked while another set is open.
+	OpenFileSet(ctx context.Context) (FileSet, error)
 }
 
-// StagingDirectoryName is the subdirectory for the state of unpublished files.
-const StagingDirectoryName = ".cutwater-export"
-
-// Staged describes the start of an unpublished file. Another process can continue it.
-type Staged struct {
-	ByteCount int64
-	// Checksum is the CRC-32 of those bytes.
-	Checksum uint32 `json:",omitempty"`
-	// UploadID and PartTags are those of a multipart upload to S3, and Tail is too short for a part.
-	UploadID string   `json:",omitempty"`
-	PartTags []string `json:",omitempty"`
-	Tail     []byte   `json:",omitempty"`
-	// Nonce identifies the upload in the metadata of the published object.
-	Nonce string `json:",omitempty"`
-}
+// lockFileName is the file of Directory.Lock. ListEntries omits the names that start with it.
+const lockFileName = ".cutwater-lock"
 
 // File is an open file or object.
 type File interface {

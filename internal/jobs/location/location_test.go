@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/iotest"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/internal/base/fileio"
 	"github.com/cutwater/cutwater/internal/jobs/location/s3test"
 )
 
@@ -94,28 +96,103 @@ func TestS3UploadContinuesAfterFailedAppends(t *testing.T) {
 	}
 	require.ErrorIs(t, directory.WriteFile(t.Context(), "file", newFailingReader()), errInput)
 	require.Zero(t, server.CountUploads(t, "staged/file"))
-	var staged Staged
+	fileSet, staged := beginFile(t, directory, "file")
 	for _, byteCount := range []int64{0, 10, minPartBytes, 20, partStepBytes + 30, 40} {
-		_, err := directory.AppendStaged(t.Context(), "file", staged, newFailingReader())
+		_, err := fileSet.AppendFile(t.Context(), staged, newFailingReader())
 		require.ErrorIs(t, err, errInput)
-		isStaged, err := directory.HasStaged(t.Context(), "file", staged)
+		isStaged, err := fileSet.HasFile(t.Context(), staged)
 		require.NoError(t, err)
 		require.True(t, isStaged)
-		staged, err = directory.AppendStaged(t.Context(), "file", staged, bytes.NewReader(content[staged.ByteCount:][:byteCount]))
+		staged, err = fileSet.AppendFile(t.Context(), staged, bytes.NewReader(content[staged.ByteCount:][:byteCount]))
 		require.NoError(t, err)
 	}
 	_, err := directory.OpenFile(t.Context(), "file")
 	require.ErrorIs(t, err, fs.ErrNotExist)
-	require.Equal(t, 1, server.CountUploads(t, "staged/file"))
-	require.NoError(t, directory.PublishStaged(t.Context(), "file", staged))
+	require.NoError(t, publishFile(t, fileSet, staged))
 	requireContent(t, directory, "file", content[:minPartBytes+partStepBytes+100])
 
-	staged, err = directory.AppendStaged(t.Context(), "file", Staged{}, bytes.NewReader(content))
-	require.NoError(t, errors.Join(err, directory.DiscardStaged(t.Context(), []string{"file"})))
-	isStaged, err := directory.HasStaged(t.Context(), "file", staged)
+	fileSet, staged = beginFile(t, directory, "file")
+	require.NoError(t, fileSet.Discard(t.Context(), []Staged{staged}))
+	isStaged, err := fileSet.HasFile(t.Context(), staged)
 	require.NoError(t, err)
 	require.False(t, isStaged)
-	require.Error(t, directory.PublishStaged(t.Context(), "file", staged))
+	require.Error(t, publishFile(t, fileSet, staged))
+}
+
+func beginFile(t *testing.T, directory Directory, name string) (FileSet, Staged) {
+	fileSet, err := directory.OpenFileSet(t.Context())
+	require.NoError(t, err)
+	t.Cleanup(fileSet.Close)
+	staged, err := fileSet.BeginFile(t.Context(), name)
+	require.NoError(t, err)
+	return fileSet, staged
+}
+
+func publishFile(t *testing.T, fileSet FileSet, staged Staged) error {
+	record, err := fileSet.BeginFile(t.Context(), "record")
+	require.NoError(t, err)
+	record, err = fileSet.AppendFile(t.Context(), record, strings.NewReader("record"))
+	require.NoError(t, err)
+	return fileSet.Publish(t.Context(), record, []Staged{staged}, []string{staged.Name})
+}
+
+func TestS3ServerWithoutConditionalWritesIsRefused(t *testing.T) {
+	server := s3test.Start(t)
+	directory := openTestPrefix(t, "refused")
+	for _, header := range []string{"If-None-Match", "If-Match"} {
+		server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+			if request.Header.Get(header) == "" {
+				forward.ServeHTTP(response, request)
+				return
+			}
+			_, _ = io.Copy(io.Discard, request.Body)
+			response.Header().Set("ETag", `"ignored"`)
+		})
+		_, _, err := directory.Lock(t.Context())
+		require.ErrorContains(t, err, "ignores "+header)
+		_, err = directory.OpenFileSet(t.Context())
+		require.ErrorContains(t, err, "ignores "+header)
+	}
+	objects, _, err := ListObjects(t.Context(), directory.String())
+	require.NoError(t, err)
+	require.Empty(t, objects)
+}
+
+// Ceph's gateway compares If-Match with the entity tag without its quotes.
+func TestS3ConditionsHaveNoQuotes(t *testing.T) {
+	server := s3test.Start(t)
+	server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if request.Method != http.MethodGet && strings.Contains(request.Header.Get("If-Match"), `"`) {
+			s3test.RefuseRequest(http.StatusPreconditionFailed, "PreconditionFailed")(response, request, forward)
+		} else {
+			forward.ServeHTTP(response, request)
+		}
+	})
+	directory := openTestPrefix(t, "ceph")
+	ctx, unlock, err := directory.Lock(t.Context())
+	require.NoError(t, err)
+	defer unlock()
+	for _, content := range [][]byte{[]byte("first"), []byte("second"), generateContent(minPartBytes)} {
+		require.NoError(t, WriteBytes(ctx, directory, "file", content))
+	}
+	require.NoError(t, directory.RemoveFile(ctx, "file"))
+}
+
+// NFS and FUSE forward the lock of a file to the server, and not that of a directory.
+func TestLocalLockIsThatOfHiddenFile(t *testing.T) {
+	directory := Local(filepath.Join(t.TempDir(), "locked"))
+	_, unlock, err := directory.Lock(t.Context())
+	require.NoError(t, err)
+	defer unlock()
+	file, err := os.Open(directory.getPath(lockFileName))
+	require.NoError(t, err)
+	defer file.Close()
+	require.ErrorIs(t, fileio.LockFile(file), fileio.ErrLockHeld)
+	entries, err := directory.ListEntries(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, entries)
+	require.NoError(t, directory.RemoveFile(t.Context(), ""))
+	require.NoDirExists(t, directory.String())
 }
 
 func TestS3ReaderNeverMixesTwoVersions(t *testing.T) {
@@ -160,11 +237,12 @@ func TestS3UploadOfSeveralAppendsSurvivesLostCompletion(t *testing.T) {
 	require.NoError(t, WriteBytes(t.Context(), directory, "replacing", []byte("earlier")))
 	server.SetInterceptor(s3test.FailFirstAttempts(s3test.CutResponse))
 	for _, name := range []string{"new", "replacing"} {
-		staged, err := directory.AppendStaged(t.Context(), name, Staged{}, bytes.NewReader(content[:minPartBytes]))
+		fileSet, staged := beginFile(t, directory, name)
+		staged, err := fileSet.AppendFile(t.Context(), staged, bytes.NewReader(content[:minPartBytes]))
 		require.NoError(t, err)
-		staged, err = directory.AppendStaged(t.Context(), name, staged, bytes.NewReader(content[minPartBytes:]))
+		staged, err = fileSet.AppendFile(t.Context(), staged, bytes.NewReader(content[minPartBytes:]))
 		require.NoError(t, err)
-		require.NoError(t, directory.PublishStaged(t.Context(), name, staged))
+		require.NoError(t, publishFile(t, fileSet, staged))
 		requireContent(t, directory, name, content)
 	}
 }
@@ -222,15 +300,16 @@ func TestLocalDirectoryChangesNoFileOutside(t *testing.T) {
 	}
 	require.NoError(t, os.Symlink(parent, directory.getPath("link")))
 	require.NoError(t, WriteBytes(t.Context(), directory, "file", []byte("written")))
-	_, err := directory.AppendStaged(t.Context(), "new", Staged{}, bytes.NewReader([]byte("staged")))
+	fileSet, staged := beginFile(t, directory, "new")
+	_, err := fileSet.AppendFile(t.Context(), staged, bytes.NewReader([]byte("staged")))
 	require.NoError(t, err)
 	requireContent(t, Local(parent), "outside", []byte("original"))
 
-	_, err = directory.AppendStaged(t.Context(), "continued", Staged{ByteCount: 1}, bytes.NewReader(nil))
+	_, err = fileSet.AppendFile(t.Context(), Staged{Name: "continued", ByteCount: 1}, bytes.NewReader(nil))
 	require.Error(t, err)
 	for _, name := range []string{"../outside", "link/outside"} {
 		require.Error(t, WriteBytes(t.Context(), directory, name, nil), name)
-		require.Error(t, directory.PublishStaged(t.Context(), name, Staged{}), name)
+		require.Error(t, publishFile(t, fileSet, Staged{Name: name}), name)
 		require.Error(t, directory.RemoveFile(t.Context(), name), name)
 	}
 	requireContent(t, Local(parent), "outside", []byte("original"))
@@ -238,19 +317,19 @@ func TestLocalDirectoryChangesNoFileOutside(t *testing.T) {
 
 func TestLocalStagedFileIsRecognizedByItsContent(t *testing.T) {
 	directory := Local(t.TempDir())
-	var staged Staged
+	fileSet, staged := beginFile(t, directory, "file")
 	var err error
 	for _, content := range []string{"first ", "second"} {
-		staged, err = directory.AppendStaged(t.Context(), "file", staged, bytes.NewReader([]byte(content)))
+		staged, err = fileSet.AppendFile(t.Context(), staged, bytes.NewReader([]byte(content)))
 		require.NoError(t, err)
 	}
 	for _, content := range []string{"first", "first secomd", "first second", "first second and more"} {
 		require.NoError(t, os.WriteFile(directory.getPath(StagingDirectoryName+"/file"), []byte(content), 0o666))
-		isStaged, err := directory.HasStaged(t.Context(), "file", staged)
+		isStaged, err := fileSet.HasFile(t.Context(), staged)
 		require.NoError(t, err)
 		require.Equal(t, bytes.HasPrefix([]byte(content), []byte("first second")), isStaged, content)
 	}
-	require.NoError(t, directory.PublishStaged(t.Context(), "file", staged))
+	require.NoError(t, publishFile(t, fileSet, staged))
 	requireContent(t, directory, "file", []byte("first second"))
 }
 

@@ -132,6 +132,11 @@ func (p *prefix) wrapError(operation, name string, err error) error {
 	return &fs.PathError{Op: operation, Path: p.getURL(name), Err: err}
 }
 
+func hasErrorCode(err error, code string) bool {
+	response, ok := errors.AsType[smithy.APIError](err)
+	return ok && response.ErrorCode() == code
+}
+
 func isPreconditionFailure(err error) bool {
 	response, ok := errors.AsType[*awshttp.ResponseError](err)
 	return ok && (response.HTTPStatusCode() == http.StatusPreconditionFailed || response.HTTPStatusCode() == http.StatusConflict)
@@ -139,7 +144,9 @@ func isPreconditionFailure(err error) bool {
 
 func (p *prefix) ListEntries(ctx context.Context) ([]fs.FileInfo, error) {
 	entries, err := p.listObjects(ctx, aws.String("/"))
-	return slices.DeleteFunc(entries, func(entry fs.FileInfo) bool { return entry.Name() == lockObjectName || entry.Name() == ownerObjectName }), err
+	return slices.DeleteFunc(entries, func(entry fs.FileInfo) bool {
+		return strings.HasPrefix(entry.Name(), lockFileName)
+	}), err
 }
 
 // listObjects is recursive if delimiter is nil.

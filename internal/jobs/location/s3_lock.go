@@ -15,14 +15,14 @@ import (
 	"github.com/cutwater/cutwater/internal/network/rpc"
 )
 
-// The lock of a prefix is an object that its owner keeps rewriting with conditional requests.
+// Only backups use this lock. It is an object that its owner keeps rewriting with conditional requests.
 // Another process takes it once it has seen no change for the duration that the object states, so no
 // clocks are compared. The owner raises that duration with the latency of the server, and never lowers it.
 const (
-	lockObjectName = ".cutwater-lock"
+	lockObjectName = lockFileName
 	// ownerObjectName is written once by each owner. Some servers accept If-Match for an absent object,
 	// so a late renewal does not prove that no other process has taken and released the lock.
-	ownerObjectName = ".cutwater-lock-owner"
+	ownerObjectName = lockFileName + "-owner"
 	renewalInterval = time.Second
 	// minLeaseDuration applies to an object that states none. Release v0.4.0 applies it to all.
 	minLeaseDuration = 8 * renewalInterval
@@ -66,6 +66,9 @@ type lockObject struct {
 }
 
 func (p *prefix) Lock(ctx context.Context) (context.Context, func(), error) {
+	if err := p.checkConditionalWrites(ctx); err != nil {
+		return nil, nil, err
+	}
 	l := &lease{parent: p, ownerID: rand.Text(), nextDuration: minLeaseDuration}
 	if err := l.acquire(ctx); err != nil {
 		return nil, nil, err
@@ -185,10 +188,8 @@ func (l *lease) inspectObject(ctx context.Context) (lockObject, error) {
 // writeObject fails with ErrLocked if another process has written the object since it was last seen.
 // Without an error, isWritten is false if the object has an earlier write of l whose response was lost.
 func (l *lease) writeObject(ctx context.Context, duration time.Duration) (isWritten bool, _ error) {
-	input := l.parent.newPutInput(lockObjectName, fmt.Appendf(nil, "%s %s %s", l.ownerID, rand.Text(), duration))
-	input.IfMatch, input.IfNoneMatch = objectVersion{entityTag: l.entityTag}.getConditions()
-	startTime := time.Now()
-	output, err := l.parent.client.PutObject(ctx, input, omitDefaultChecksum)
+	content, startTime := fmt.Appendf(nil, "%s %s %s", l.ownerID, rand.Text(), duration), time.Now()
+	output, err := l.parent.putObject(ctx, lockObjectName, content, objectVersion{entityTag: l.entityTag})
 	if err == nil {
 		// A single slow request, such as one during an outage, does not extend the lease.
 		roundTrip := time.Since(startTime)

@@ -177,11 +177,13 @@ func TestS3StalledDeletionKeepsLaterObject(t *testing.T) {
 	require.NoError(t, WriteBytes(ctx, directory, "file", content))
 	later, err := directory.(*prefix).getVersion(t.Context(), "file")
 	require.NoError(t, err)
-	if condition := <-conditions; condition == "" || condition == *later.entityTag {
+	if condition := <-conditions; condition == "" || condition == strings.Trim(*later.entityTag, `"`) {
 		require.NoError(t, directory.RemoveFile(t.Context(), "file"))
 	}
 	_, err = ReadFile(t.Context(), directory, "file")
-	knownbug.ExpectFailure(t, "stalled-s3-deletion-removes-later-file", func(t require.TestingT) { require.NoError(t, err) })
+	knownbug.ExpectFailure(t, "stalled-s3-deletion-removes-file-of-later-backup", func(t require.TestingT) {
+		require.NoError(t, err)
+	})
 }
 
 func TestS3ExpiredDeletionIsRepeated(t *testing.T) {

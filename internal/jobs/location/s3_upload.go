@@ -45,35 +45,47 @@ func omitDefaultChecksum(options *s3.Options) {
 }
 
 func (p *prefix) newPutInput(name string, content []byte) *s3.PutObjectInput {
-	return &s3.PutObjectInput{Bucket: &p.bucket, Key: aws.String(p.key + name), Body: bytes.NewReader(content), ContentMD5: computeDigest(content)}
+	return &s3.PutObjectInput{
+		Bucket: &p.bucket, Key: aws.String(p.key + name), Body: bytes.NewReader(content), ContentMD5: computeDigest(content),
+	}
 }
 
+// putObject writes an object on the condition that its version is replaced.
+func (p *prefix) putObject(
+	ctx context.Context, name string, content []byte, replaced objectVersion,
+) (*s3.PutObjectOutput, error) {
+	input := p.newPutInput(name, content)
+	input.IfMatch, input.IfNoneMatch = replaced.getConditions()
+	return p.client.PutObject(ctx, input, omitDefaultChecksum)
+}
+
+// upload is a multipart upload. Nonce identifies it in the metadata of the resulting object.
+type upload struct{ ID, Nonce string }
+
 func (p *prefix) WriteFile(ctx context.Context, name string, content io.Reader) error {
-	staged, err := p.AppendStaged(ctx, name, Staged{}, content)
-	if err != nil {
-		return err
-	}
-	if staged.UploadID == "" {
-		return p.replaceObject(ctx, "upload", name, "", func(replaced objectVersion) error {
-			input := p.newPutInput(name, staged.Tail)
-			input.IfMatch, input.IfNoneMatch = replaced.getConditions()
-			_, err := p.client.PutObject(ctx, input, omitDefaultChecksum)
+	staged, err := p.appendParts(ctx, Staged{Name: name}, content)
+	if err == nil {
+		err = p.replaceObject(ctx, name, staged.Upload.Nonce, func(replaced objectVersion) (err error) {
+			if staged.Upload.ID != "" {
+				return p.completeUpload(ctx, staged, &replaced)
+			}
+			_, err = p.putObject(ctx, name, staged.Tail, replaced)
 			return err
 		})
 	}
-	if err = p.PublishStaged(ctx, name, staged); err != nil {
-		p.abortUpload(ctx, name, staged.UploadID)
+	if err != nil {
+		p.abortUpload(ctx, name, staged.Upload)
 	}
 	return err
 }
 
-func (p *prefix) AppendStaged(ctx context.Context, name string, staged Staged, content io.Reader) (Staged, error) {
-	result := Staged{ByteCount: staged.ByteCount - int64(len(staged.Tail)), UploadID: staged.UploadID, PartTags: slices.Clone(staged.PartTags), Nonce: staged.Nonce, Checksum: staged.Checksum}
-	err := p.uploadParts(ctx, name, &result, io.MultiReader(bytes.NewReader(staged.Tail), io.TeeReader(content, checksumWriter{&result.Checksum})))
-	if err != nil && result.UploadID != staged.UploadID {
-		p.abortUpload(ctx, name, result.UploadID)
-	}
-	return result, err
+// appendParts replaces all that follows staged by content. It creates an upload once one is needed.
+func (p *prefix) appendParts(ctx context.Context, staged Staged, content io.Reader) (Staged, error) {
+	content = io.MultiReader(bytes.NewReader(staged.Tail), io.TeeReader(content, checksumWriter{&staged.Checksum}))
+	staged.ByteCount -= int64(len(staged.Tail))
+	staged.PartTags, staged.Tail = slices.Clone(staged.PartTags), nil
+	err := p.uploadParts(ctx, staged.Name, &staged, content)
+	return staged, err
 }
 
 // uploadParts adds content to staged, which has no tail.
@@ -93,16 +105,17 @@ func (p *prefix) uploadParts(ctx context.Context, name string, staged *Staged, c
 			staged.Tail = part.Bytes()
 			break
 		}
-		if staged.UploadID == "" {
-			staged.Nonce = rand.Text()
-			if staged.UploadID, err = p.createUpload(ctx, name, staged.Nonce); err != nil {
+		if staged.Upload.ID == "" {
+			_ = p.abortOtherUploads(ctx, name, nil) // This deletes the parts that killed processes have left.
+			if staged.Upload, err = p.createUpload(ctx, name); err != nil {
 				break
 			}
 		}
 		tag := new(string)
 		addedTags = append(addedTags, tag)
 		uploads.Go(func() error {
-			output, err := p.client.UploadPart(ctx, p.newPartInput(name, staged.UploadID, partIndex, part.Bytes()), omitDefaultChecksum)
+			input := p.newPartInput(name, staged.Upload.ID, partIndex, part.Bytes())
+			output, err := p.client.UploadPart(ctx, input, omitDefaultChecksum)
 			if err == nil {
 				*tag = aws.ToString(output.ETag)
 				spareBuffers <- part
@@ -116,21 +129,31 @@ func (p *prefix) uploadParts(ctx context.Context, name string, staged *Staged, c
 	return err
 }
 
-func (p *prefix) createUpload(ctx context.Context, name, nonce string) (uploadID string, _ error) {
-	_ = p.AbortStaged(ctx, name) // This deletes the parts that killed processes have left.
-	output, err := p.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &p.bucket, Key: aws.String(p.key + name), Metadata: map[string]string{nonceMetadataKey: nonce}})
+func (p *prefix) createUpload(ctx context.Context, name string) (upload, error) {
+	nonce := rand.Text()
+	output, err := p.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
+		Bucket: &p.bucket, Key: aws.String(p.key + name), Metadata: map[string]string{nonceMetadataKey: nonce},
+	})
 	if err != nil {
-		return "", p.wrapError("upload", name, err)
+		return upload{}, p.wrapError("upload", name, err)
 	}
-	return aws.ToString(output.UploadId), nil
+	return upload{aws.ToString(output.UploadId), nonce}, nil
 }
 
-func (p *prefix) AbortStaged(ctx context.Context, name string) error {
-	output, err := p.client.ListMultipartUploads(ctx, &s3.ListMultipartUploadsInput{Bucket: &p.bucket, Prefix: aws.String(p.key + name)})
-	if err = p.wrapError("list the uploads of", name, err); err == nil {
-		for _, upload := range output.Uploads {
-			if aws.ToString(upload.Key) == p.key+name {
-				err = cmp.Or(err, p.sendAbort(ctx, name, aws.ToString(upload.UploadId)))
+// abortOtherUploads aborts every upload of name that is not one of kept.
+func (p *prefix) abortOtherUploads(ctx context.Context, name string, kept []upload) error {
+	input := &s3.ListMultipartUploadsInput{Bucket: &p.bucket, Prefix: aws.String(p.key + name)}
+	var err error
+	for pages := s3.NewListMultipartUploadsPaginator(p.client, input); err == nil && pages.HasMorePages(); {
+		page, pageErr := pages.NextPage(ctx)
+		if err = p.wrapError("list the uploads of", name, pageErr); err != nil {
+			break
+		}
+		for _, listed := range page.Uploads {
+			uploadID := aws.ToString(listed.UploadId)
+			isKept := slices.ContainsFunc(kept, func(own upload) bool { return own.ID == uploadID })
+			if aws.ToString(listed.Key) == p.key+name && !isKept {
+				err = cmp.Or(err, p.sendAbort(ctx, name, uploadID))
 			}
 		}
 	}
@@ -141,57 +164,48 @@ func (p *prefix) AbortStaged(ctx context.Context, name string) error {
 }
 
 func (p *prefix) sendAbort(ctx context.Context, name, uploadID string) error {
-	_, err := p.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &p.bucket, Key: aws.String(p.key + name), UploadId: &uploadID})
+	input := &s3.AbortMultipartUploadInput{Bucket: &p.bucket, Key: aws.String(p.key + name), UploadId: &uploadID}
+	_, err := p.client.AbortMultipartUpload(ctx, input)
 	if err = p.wrapError("abort the upload of", name, err); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
 }
 
-func (p *prefix) abortUpload(ctx context.Context, name, uploadID string) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
-	defer cancel()
-	_ = p.sendAbort(ctx, name, uploadID)
+// abortUpload ignores a failure, and an upload that was not created.
+func (p *prefix) abortUpload(ctx context.Context, name string, aborted upload) {
+	if aborted.ID != "" {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+		defer cancel()
+		_ = p.sendAbort(ctx, name, aborted.ID)
+	}
 }
 
-func (p *prefix) HasStaged(ctx context.Context, name string, staged Staged) (bool, error) {
-	if staged.UploadID == "" {
-		return staged.ByteCount == int64(len(staged.Tail)), nil
-	}
-	_, err := p.client.ListParts(ctx, &s3.ListPartsInput{Bucket: &p.bucket, Key: aws.String(p.key + name), UploadId: &staged.UploadID, MaxParts: aws.Int32(1)})
-	if err = p.wrapError("resume", name, err); errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	return err == nil, err
-}
-
-// PublishStaged also sends a small file as a multipart upload, since a later writer can abort that,
-// but cannot stop a PUT that is in transit.
-func (p *prefix) PublishStaged(ctx context.Context, name string, staged Staged) (err error) {
-	if staged.UploadID == "" {
-		staged.Nonce = rand.Text()
-		if staged.UploadID, err = p.createUpload(ctx, name, staged.Nonce); err != nil {
-			return err
-		}
-	}
-	key, tags := aws.String(p.key+name), aws.StringSlice(staged.PartTags)
+// completeUpload sends the tail of staged, and makes its object appear. Unless replaced is nil, that is
+// conditional on the object's version.
+func (p *prefix) completeUpload(ctx context.Context, staged Staged, replaced *objectVersion) error {
+	tags := aws.StringSlice(staged.PartTags)
 	if len(staged.Tail) > 0 || len(tags) == 0 {
-		output, err := p.client.UploadPart(ctx, p.newPartInput(name, staged.UploadID, len(tags), staged.Tail), omitDefaultChecksum)
+		input := p.newPartInput(staged.Name, staged.Upload.ID, len(tags), staged.Tail)
+		output, err := p.client.UploadPart(ctx, input, omitDefaultChecksum)
 		if err != nil {
-			return p.wrapError("upload", name, err)
+			return err
 		}
 		tags = append(tags, output.ETag)
 	}
-	upload := &types.CompletedMultipartUpload{}
+	parts := make([]types.CompletedPart, len(tags))
 	for index, tag := range tags {
-		upload.Parts = append(upload.Parts, types.CompletedPart{PartNumber: aws.Int32(int32(index + 1)), ETag: tag})
+		parts[index] = types.CompletedPart{PartNumber: aws.Int32(int32(index + 1)), ETag: tag}
 	}
-	return p.replaceObject(ctx, "complete the upload of", name, staged.Nonce, func(replaced objectVersion) error {
-		input := &s3.CompleteMultipartUploadInput{Bucket: &p.bucket, Key: key, UploadId: &staged.UploadID, MultipartUpload: upload}
+	input := &s3.CompleteMultipartUploadInput{
+		Bucket: &p.bucket, Key: aws.String(p.key + staged.Name), UploadId: &staged.Upload.ID,
+		MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+	}
+	if replaced != nil {
 		input.IfMatch, input.IfNoneMatch = replaced.getConditions()
-		_, err := p.client.CompleteMultipartUpload(ctx, input)
-		return err
-	})
+	}
+	_, err := p.client.CompleteMultipartUpload(ctx, input)
+	return err
 }
 
 func (p *prefix) newPartInput(name, uploadID string, partIndex int, content []byte) *s3.UploadPartInput {
@@ -199,16 +213,4 @@ func (p *prefix) newPartInput(name, uploadID string, partIndex int, content []by
 		Bucket: &p.bucket, Key: aws.String(p.key + name), UploadId: &uploadID, PartNumber: aws.Int32(int32(partIndex + 1)),
 		Body: bytes.NewReader(content), ContentMD5: computeDigest(content),
 	}
-}
-
-func (p *prefix) DiscardStaged(ctx context.Context, names []string) error {
-	for _, name := range names {
-		_ = p.AbortStaged(ctx, name) // What remains is left to the lifecycle rules of the bucket.
-	}
-	staging := p.withKey(p.key + StagingDirectoryName)
-	entries, err := staging.listObjects(ctx, nil)
-	for _, entry := range entries {
-		err = cmp.Or(err, staging.RemoveFile(ctx, entry.Name()))
-	}
-	return err
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// minSubrangeBytes takes a store about 50 ms to scan, which is worth a request.
-const minSubrangeBytes = 32 << 20
+// MinSubrangeBytes takes a store about 50 ms to scan, which is worth a request.
+const MinSubrangeBytes = 32 << 20
 
 // ListBoundaries returns the row keys between start and end at which a shard starts.
 func (r *Router) ListBoundaries(ctx context.Context, start, end []byte) (boundaries [][]byte, err error) {
@@ -23,9 +23,12 @@ func (r *Router) ListBoundaries(ctx context.Context, start, end []byte) (boundar
 }
 
 // CutSpan cuts [start, end) at the shard boundaries, and each large shard into up to
-// maxRangesPerShard ranges of about equal size. The results are in order.
-func (r *Router) CutSpan(ctx context.Context, start, end []byte, maxRangesPerShard int) (subranges []*pb.RangeSize, err error) {
-	body := &pb.Request_CutRange{CutRange: &pb.CutRangeRequest{MinPieceBytes: minSubrangeBytes, MaxPieceCount: int64(maxRangesPerShard)}}
+// maxRangesPerShard ranges of about equal size, and of at least minBytes. The results are in order.
+func (r *Router) CutSpan(
+	ctx context.Context, start, end []byte, minBytes int64, maxRangesPerShard int,
+) (subranges []*pb.RangeSize, err error) {
+	request := &pb.CutRangeRequest{MinPieceBytes: minBytes, MaxPieceCount: int64(maxRangesPerShard)}
+	body := &pb.Request_CutRange{CutRange: request}
 	err = r.CallSpan(ctx, start, end, &pb.Request{Body: body}, func(response *pb.Response) { subranges = append(subranges, response.CutRange.Pieces...) })
 	if err != nil {
 		return nil, err

@@ -19,8 +19,8 @@ import (
 	"github.com/cutwater/cutwater/scheduler"
 )
 
-// maxTasksPerShard lets several tasks share a large shard, since one task commits its batches serially.
-const maxTasksPerShard = 64
+// One task commits its batches serially, so several share a shard. The smallest has some tens of batches.
+const maxTasksPerShard, minTaskBytes = 64, 2 << 20
 
 // NewOptions returns the options of a job whose phases are those of a Notifier.
 func NewOptions(cluster *client.Client) scheduler.Options {
@@ -74,7 +74,7 @@ func (n *Notifier) planTasks(ctx context.Context, rows client.Range) (tasks []sc
 		}
 	}
 	for _, part := range ranges {
-		pieces, err := n.cluster.CutRange(ctx, part, maxTasksPerShard)
+		pieces, err := n.cluster.CutRangeBySize(ctx, part, minTaskBytes, maxTasksPerShard)
 		if err != nil {
 			return nil, err
 		}

@@ -1,4 +1,4 @@
-package cli
+package export
 
 import (
 	"bytes"
@@ -21,9 +21,9 @@ import (
 // An export replaces only the files that an export has written, since a crawl may have the same names.
 
 const (
-	// exportRecordName has the exportRecord of a directory.
-	exportRecordName = ".cutwater-export-files"
-	exportHeadBytes  = 64 << 10
+	// RecordName is the file that lists what exports have written to its directory.
+	RecordName = ".cutwater-export-files"
+	headBytes  = 64 << 10
 	// checksumStepBytes are read between two checks for cancellation, which a local file ignores.
 	checksumStepBytes = 64 << 20
 )
@@ -44,7 +44,7 @@ type exportedFile struct {
 // Unless verifiesChecksums is set, a file with a recorded length counts as unchanged, and the results have no Checksum.
 func listOwnedFiles(ctx context.Context, directory location.Directory, options api.ExportOptions, verifiesChecksums bool) (owned, uncertain []exportedFile, _ error) {
 	var record exportRecord
-	if content, err := location.ReadFile(ctx, directory, exportRecordName); err == nil {
+	if content, err := location.ReadFile(ctx, directory, RecordName); err == nil {
 		_ = fileio.UnmarshalRecord(content, &record) // A damaged record counts as absent.
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, err
@@ -57,7 +57,7 @@ func listOwnedFiles(ctx context.Context, directory location.Directory, options a
 	hasValidRecord, hasUnrecordedPages := hasRecord, false
 	for _, name := range names {
 		file, head, tail, err := inspectExportFile(ctx, directory, name, verifiesChecksums)
-		if errors.Is(err, fs.ErrNotExist) {
+		if errors.Is(err, fs.ErrNotExist) || location.IsPlaceholder(head) {
 			continue
 		} else if err != nil {
 			return nil, nil, err
@@ -78,7 +78,7 @@ func listOwnedFiles(ctx context.Context, directory location.Directory, options a
 		owned = append(owned, file)
 	}
 	if hasUnrecordedPages && hasValidRecord {
-		return nil, nil, fmt.Errorf("%w; if v0.4.0 exported it, delete %s", newForeignFileError(api.FilePages), exportRecordName)
+		return nil, nil, fmt.Errorf("%w; if v0.4.0 exported it, delete %s", newForeignFileError(api.FilePages), RecordName)
 	}
 	// Exported pages are in the input format. They are likely those of an export only if views are
 	// beside them, and if this export, which repeats that one, selects them.
@@ -92,7 +92,7 @@ func newForeignFileError(name string) error {
 	return fmt.Errorf("the export would delete %s, which is not known to be the unchanged file of an export; move that file, or use another --output-dir", name)
 }
 
-// inspectExportFile returns up to exportHeadBytes of each end of a file. If computesChecksum is set, it reads all of it.
+// inspectExportFile returns up to headBytes of each end of a file. If computesChecksum is set, it reads all of it.
 func inspectExportFile(ctx context.Context, directory location.Directory, name string, computesChecksum bool) (_ exportedFile, head, tail []byte, _ error) {
 	file, err := directory.OpenFile(ctx, name)
 	if err != nil {
@@ -103,7 +103,7 @@ func inspectExportFile(ctx context.Context, directory location.Directory, name s
 	if err != nil {
 		return exportedFile{}, nil, nil, err
 	}
-	head, headErr := io.ReadAll(io.NewSectionReader(file, 0, exportHeadBytes))
+	head, headErr := io.ReadAll(io.NewSectionReader(file, 0, headBytes))
 	checksum := crc32.NewIEEE()
 	for copiedBytes := int64(0); computesChecksum && copiedBytes < info.Size(); copiedBytes += checksumStepBytes {
 		_, err := io.CopyN(checksum, file, min(checksumStepBytes, info.Size()-copiedBytes))
@@ -111,7 +111,7 @@ func inspectExportFile(ctx context.Context, directory location.Directory, name s
 			return exportedFile{}, nil, nil, fmt.Errorf("read the earlier %s: %w", name, err)
 		}
 	}
-	tail, tailErr := io.ReadAll(io.NewSectionReader(file, max(0, info.Size()-exportHeadBytes), exportHeadBytes))
+	tail, tailErr := io.ReadAll(io.NewSectionReader(file, max(0, info.Size()-headBytes), headBytes))
 	return exportedFile{name, info.Size(), checksum.Sum32()}, head, tail, errors.Join(headErr, tailErr)
 }
 
@@ -140,37 +140,36 @@ func hasExportLayout(name string, head, tail []byte) bool {
 }
 
 // preserveFile copies a file to a hidden name, which ingest ignores.
-func preserveFile(ctx context.Context, stderr *console, directory location.Directory, preserved exportedFile) error {
-	file, err := directory.OpenFile(ctx, preserved.Name)
+func (j *Job) preserveFile(ctx context.Context, preserved exportedFile) error {
+	file, err := j.Directory.OpenFile(ctx, preserved.Name)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = file.Close() }()
 	copyName := fmt.Sprintf(".replaced-%d-%08x-%s", preserved.ByteCount, preserved.Checksum, preserved.Name)
-	if err := directory.WriteFile(ctx, copyName, file); err != nil {
+	if err := j.Directory.WriteFile(ctx, copyName, file); err != nil {
 		return err
 	}
-	stderr.printLine("no export has recorded the earlier %s, so it is kept as %s/%s; delete that if an export wrote it", preserved.Name, directory, copyName)
+	j.Notify("no export has recorded the earlier %s, so it is kept as %s/%s; delete that if an export wrote it",
+		preserved.Name, j.Directory, copyName)
 	return nil
 }
 
-// recordExport precedes the first change to the files of directory.
-func recordExport(ctx context.Context, stderr *console, directory location.Directory, checkpoint *exportCheckpoint) error {
-	files, uncertain, err := listOwnedFiles(ctx, directory, checkpoint.Options, true)
+// buildRecord returns the record that must precede the publication of staged. It lists the earlier files too,
+// since an interrupted publication leaves some of them.
+func (j *Job) buildRecord(ctx context.Context, staged []location.Staged) ([]byte, error) {
+	files, uncertain, err := listOwnedFiles(ctx, j.Directory, j.Options, true)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, file := range uncertain {
-		if err := preserveFile(ctx, stderr, directory, file); err != nil {
-			return fmt.Errorf("copy %s before it is replaced (if an export wrote it, delete it instead): %w", file.Name, err)
+		if err := j.preserveFile(ctx, file); err != nil {
+			const advice = "if an export wrote it, delete it instead"
+			return nil, fmt.Errorf("copy %s before it is replaced (%s): %w", file.Name, advice, err)
 		}
 	}
-	for index, file := range checkpoint.Plan.Files {
-		files = append(files, exportedFile{file.Name, checkpoint.Files[index].ByteCount, checkpoint.Files[index].Checksum})
+	for _, file := range staged {
+		files = append(files, exportedFile{file.Name, file.ByteCount, file.Checksum})
 	}
-	content, err := fileio.MarshalRecord(exportRecord{files})
-	if err != nil {
-		return err
-	}
-	return location.WriteBytes(ctx, directory, exportRecordName, content)
+	return fileio.MarshalRecord(exportRecord{files})
 }
