@@ -34,10 +34,18 @@ const (
 	intervalOccupancy, maxIntervalLoad = 0.25, 0.55
 )
 
-func (g *gatherer) setSlotWaitStart(startTime time.Time) {
+// beginSlotWait sets slotWaitStart, until the last of the concurrent waits has called endWait.
+func (g *gatherer) beginSlotWait() (endWait func()) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.slotWaitStart = startTime
+	g.slotWaitStart, g.slotWaitCount = cmp.Or(g.slotWaitStart, time.Now()), g.slotWaitCount+1
+	return func() {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		if g.slotWaitCount--; g.slotWaitCount == 0 {
+			g.slotWaitStart = time.Time{}
+		}
+	}
 }
 
 // recordBatch is called as a batch releases the slot that it acquired at startTime.

@@ -150,7 +150,7 @@ func (r *batchRunner) recordRun(run *run, err error) {
 		f.probeEnd = time.Time{}
 	}
 	// The timeout of the prewrite is shorter than that of the run, and longer than the wait for an unavailable shard.
-	hasTimedOut := run.hasTimedOut || err != nil && sample.StoreTime >= timing.PrewriteTimeout
+	hasTimedOut := run.hasTimedOut || err != nil && sample.End.Sub(sample.Start) >= timing.PrewriteTimeout
 	if err != nil && !hasTimedOut {
 		return
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// gatherTimeout is how long a round waits for half of its claims. Rows that are late run with the next round.
+	// gatherTimeout is how long a round waits for half of its claims.
 	gatherTimeout = 500 * time.Millisecond
 	// maxRoundBatchCount bounds the rows and cells that one round claims.
 	maxRoundBatchCount = 6
@@ -39,12 +39,15 @@ type gatherer struct {
 	// claims wait for the next batch. The current round waits for the stores in awaited.
 	claims  []*storeClaim
 	awaited map[*source]struct{}
+	// lateClaims have missed their rounds, and wait for their transaction.
+	lateClaims map[*workerclient.Round][]*storeClaim
 	// lastRoundTime is when the last round with rows had gathered them.
 	lastRoundTime time.Time
 	// unclaimedShare is the share of the notified rows that it has left in the stores.
 	unclaimedShare float64
 	// slotWaitStart is zero unless the gatherer is waiting for a slot or for its window.
 	slotWaitStart time.Time
+	slotWaitCount int
 	// batchDuration is the moving mean of the time for which a batch holds its slot.
 	batchDuration time.Duration
 	// pollCount counts the requests in flight, also to stores that are no longer assigned.
@@ -55,8 +58,6 @@ type gatherer struct {
 type storeClaim struct {
 	*workerclient.Claim
 	source *source
-	// round has the claim's cells, unless it is nil.
-	round *workerclient.Round
 	// reports has the calls of Report that are in progress.
 	reports sync.WaitGroup
 }
@@ -67,6 +68,7 @@ func newGatherer(w *worker, observer Observer) *gatherer {
 		signal:      make(chan struct{}, 1),
 		surgeSignal: make(chan struct{}, 1),
 		awaited:     map[*source]struct{}{},
+		lateClaims:  map[*workerclient.Round][]*storeClaim{},
 	}
 	g.flow.signal = make(chan struct{}, 1)
 	return g
@@ -105,11 +107,7 @@ func (g *gatherer) gatherBatches(ctx, workContext context.Context) {
 		if round == nil {
 			return
 		}
-		claims := g.gatherClaims(ctx, workContext, round)
-		for _, claim := range claims {
-			claim.IsPaced = isPaced
-		}
-		g.startRound(workContext, round, claims)
+		g.startRound(workContext, round, g.gatherClaims(ctx, workContext, round), isPaced)
 	}
 }
 
@@ -183,7 +181,7 @@ func (g *gatherer) finishPolls(ctx context.Context) {
 		claims, pollCount := g.claims, g.pollCount
 		g.claims = nil
 		g.mutex.Unlock()
-		g.startRound(ctx, nil, claims)
+		g.startRound(ctx, nil, claims, false)
 		if pollCount == 0 {
 			return
 		}
@@ -237,7 +235,7 @@ func (g *gatherer) startRoundClaims(ctx context.Context, round *workerclient.Rou
 	// Each store gets one row beyond its share.
 	roundRowCount, totalDemand := max(g.getFullBatchRows()*batchCount-len(g.sources), 0), 0
 	for _, claim := range g.claims {
-		if claim.round == nil && !claim.IsRetry {
+		if !claim.IsRetry {
 			roundRowCount = max(roundRowCount-len(claim.Rows), 0)
 		}
 	}
@@ -276,11 +274,16 @@ func (g *gatherer) startClaim(ctx context.Context, s *source, round *workerclien
 		defer g.mutex.Unlock()
 		s.isPolling, s.claimedCount, s.remainingCount = false, 0, 0
 		g.pollCount--
+		_, isAwaited := g.awaited[s]
 		delete(g.awaited, s)
 		if claim != nil {
 			s.recordClaim(claim, time.Now())
 			g.logClaim(ctx, s, startTime)
-			g.claims = append(g.claims, &storeClaim{Claim: claim, source: s, round: round})
+			if received := (&storeClaim{Claim: claim, source: s}); round != nil && !isAwaited {
+				g.addLateClaim(ctx, round, received)
+			} else {
+				g.claims = append(g.claims, received)
+			}
 		}
 		queue.Signal(g.signal)
 	})
@@ -293,23 +296,31 @@ func (g *gatherer) stopAwaiting(s *source) {
 	queue.Signal(g.signal)
 }
 
-// startRound runs each claim of rows that have failed before apart from the others. Late claims run on the
-// snapshot of their own round, since reading their cells again would slow their store further. round may be nil.
-func (g *gatherer) startRound(ctx context.Context, round *workerclient.Round, claims []*storeClaim) {
+// addLateClaim runs claim on the snapshot of its own round, since reading its cells again would slow its store
+// further. It shares that transaction with the claims that follow within half a tick. The caller holds the mutex.
+func (g *gatherer) addLateClaim(ctx context.Context, round *workerclient.Round, claim *storeClaim) {
+	if g.lateClaims[round] = append(g.lateClaims[round], claim); len(g.lateClaims[round]) > 1 {
+		return
+	}
+	g.tasks.Go(func() {
+		_ = rpc.Sleep(ctx, g.client.GetSchedule().GetTick()/2)
+		g.mutex.Lock()
+		claims := g.lateClaims[round]
+		delete(g.lateClaims, round)
+		g.mutex.Unlock()
+		g.startRound(ctx, round, claims, true)
+	})
+}
+
+// startRound runs each claim of rows that have failed before apart from the others. round may be nil.
+func (g *gatherer) startRound(ctx context.Context, round *workerclient.Round, claims []*storeClaim, isPaced bool) {
 	var freshClaims []*storeClaim
-	lateClaims := map[*workerclient.Round][]*storeClaim{}
 	for _, claim := range claims {
-		switch {
-		case claim.IsRetry:
+		if claim.IsPaced = isPaced; claim.IsRetry {
 			g.startBatches(ctx, nil, []*storeClaim{claim})
-		case claim.round != nil && claim.round != round && g.observer.GetRoundInterval == nil:
-			lateClaims[claim.round] = append(lateClaims[claim.round], claim)
-		default:
+		} else {
 			freshClaims = append(freshClaims, claim)
 		}
-	}
-	for lateRound, claims := range lateClaims {
-		g.startBatches(ctx, lateRound, claims)
 	}
 	g.startBatches(ctx, round, freshClaims)
 }
@@ -329,8 +340,6 @@ func (g *gatherer) startBatches(ctx context.Context, round *workerclient.Round, 
 	g.startRuns(ctx, &batches, round, roundRows)
 	g.startRuns(ctx, &batches, nil, laterRows)
 	for _, claim := range claims {
-		// The batches have taken their cells, and a slow report must not retain the others.
-		claim.round = nil
 		g.tasks.Go(func() {
 			batches.Wait()
 			claim.reports.Wait()
@@ -388,15 +397,13 @@ func mergeRows(claims []*storeClaim) (rows []claimedRow) {
 
 // acquireSlot returns false if ctx ends first.
 func (g *gatherer) acquireSlot(ctx context.Context) bool {
-	g.setSlotWaitStart(time.Now())
-	defer g.setSlotWaitStart(time.Time{})
+	defer g.beginSlotWait()()
 	return g.slots.acquireSlot(ctx)
 }
 
 // awaitFreeBatch returns once the window has room for a batch and a slot is free, or false if ctx ends first.
 func (g *gatherer) awaitFreeBatch(ctx context.Context) bool {
-	g.setSlotWaitStart(time.Now())
-	defer g.setSlotWaitStart(time.Time{})
+	defer g.beginSlotWait()()
 	for g.countFreeBatches(g.countStores()) == 0 && ctx.Err() == nil {
 		select {
 		case <-g.flow.signal:

@@ -27,7 +27,7 @@ func TestWorkerIsSaturatedOnlyIfItsObserverIsTheLimit(t *testing.T) {
 	t.Parallel()
 	g, now := newTestGatherer(t, 1), time.Now()
 	g.sources[1].remainingCount = 100_000
-	g.setSlotWaitStart(now.Add(-2 * stallTimeout))
+	g.slotWaitStart = now.Add(-2 * stallTimeout)
 	stores, _, _ := g.measureDemand(now)
 	require.Zero(t, stores[0].Load, "the slot is waiting for a commit")
 
@@ -39,7 +39,7 @@ func TestWorkerIsSaturatedOnlyIfItsObserverIsTheLimit(t *testing.T) {
 func TestWorkerWithoutFreeSlotIsBacklogged(t *testing.T) {
 	t.Parallel()
 	g, now := newTestGatherer(t, 1), time.Now()
-	g.setSlotWaitStart(now)
+	g.slotWaitStart = now
 	for slotWait, expected := range map[time.Duration]bool{drainTime / 2: false, 2 * drainTime: true} {
 		_, _, isBacklogged := g.measureDemand(now.Add(slotWait))
 		require.Equal(t, expected, isBacklogged, slotWait)
@@ -87,7 +87,7 @@ func TestStoreOfAnObserverWithAnIntervalIsSharedOnlyForLackOfSlots(t *testing.T)
 	stores, _, _ := g.measureDemand(now)
 	require.Less(t, stores[0].Load+stores[0].Backlog, 1.0)
 
-	g.setSlotWaitStart(now.Add(-time.Second))
+	g.slotWaitStart = now.Add(-time.Second)
 	stores, _, _ = g.measureDemand(now)
 	require.Greater(t, stores[0].Backlog, 1.0)
 }

@@ -34,7 +34,8 @@ type run struct {
 	observeStart, commitStart time.Time
 	// commitTimestamp is allocated once all rows are locked.
 	commitTimestamp client.Timestamp
-	reads           routing.WaitMeter
+	// reads and writes measure the waits for the stores before and after commitStart.
+	reads, writes routing.WaitMeter
 	// isIncomplete reports that Observe has returned ErrIncomplete.
 	isIncomplete, hasTimedOut bool
 }
@@ -46,12 +47,9 @@ func (r *batchRunner) newRun(round *workerclient.Round, rows []claimedRow) *run 
 
 // getStoreTime returns how long the run has waited for queued reads and for its commit.
 func (run *run) getStoreTime() time.Duration {
-	storeTime, readCount := run.reads.GetWaitTime()
-	storeTime = max(storeTime-time.Duration(readCount)*maxUnqueuedReadTime, 0)
-	if !run.commitStart.IsZero() {
-		storeTime += time.Since(run.commitStart)
-	}
-	return storeTime
+	readTime, readCount := run.reads.GetWaitTime()
+	writeTime, _ := run.writes.GetWaitTime()
+	return max(readTime-time.Duration(readCount)*maxUnqueuedReadTime, 0) + writeTime
 }
 
 // runTransaction repeats a large run that was refused once it has a slot of largeRunSlots.
@@ -110,7 +108,7 @@ func (r *batchRunner) executeRun(ctx context.Context, admission *runAdmission, r
 	if run.round != nil {
 		begin = run.round.Begin
 	}
-	transaction, err := begin(ctx)
+	transaction, err := begin(readContext)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errBegin, classifyClusterError(err))
 	}
@@ -150,7 +148,8 @@ func (r *batchRunner) executeRun(ctx context.Context, admission *runAdmission, r
 			transaction.Set(r.observer.getAckKey(row), ack)
 		}
 	}
-	run.commitTimestamp, err = transaction.CommitWithOptions(ctx, client.WriteOptions{
+	writeContext := routing.WithWaitMeter(ctx, &run.writes)
+	run.commitTimestamp, err = transaction.CommitWithOptions(writeContext, client.WriteOptions{
 		UsesDiskReserve: true, DrainedObservers: r.listDrainedObservers(run.rows), IsPaced: run.rows[0].claim.IsPaced,
 	})
 	if err != nil && hasObserveTimedOut {

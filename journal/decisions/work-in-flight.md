@@ -35,6 +35,7 @@ The rate is the highest of the last 2 s. A queue delays every batch, and a pause
 - **The batches in flight divided by the latency** overestimated the rate twofold when the earlier batches were about to end. The rate now counts the batches that did end.
 - **A least window of two batches** left six workers with 12, on stores that finish 10 a second.
 - **Congestion by the fastest batch.** One fast batch near the end of a drain activated a dozen workers. The mean now decides, unless memory limits the worker.
+- **Counting the whole commit as the stores' time** would let a worker without enough CPU take itself for congested, and so never get help. Only the waits for responses count, and they must exceed the worker's own time.
 - **Counting all time in reads as the stores'** would have limited an observer with one read for each row to one worker. The first 25 ms of a read are now its own time.
 - **Ending a claim round one tick after twice the median** cut the mean batch to 736 of 1,536 rows under overload, and the slowest store got the fewest claims. A round now waits after the median for as long as the fastest recent commit took.
 
@@ -46,4 +47,29 @@ The ranking stage has no window, since its 64 buckets bound it to 16 runs in the
 
 ## Reads of a retry
 
-A round reserves 32 start timestamps on one snapshot. The rows beside a conflict run again on that snapshot, with the cells of their claim. `Observe` owns the bytes that it gets, so a hash shows whether they are still intact; a copy of every value would cost each run an allocation of 7 KB a page. Late claims always run on the snapshot of their own round.
+A round reserves 32 start timestamps on one snapshot. The rows beside a conflict run again on that snapshot, with the cells of their claim. `Observe` owns the bytes that it gets, so a hash shows whether they are still intact; a copy of every value would cost each run an allocation of 7 KB a page. Late claims run on the snapshot of their own round, half a tick after they arrive. When they waited for the next round, they set the p99.
+
+## Ticks and rounds
+
+At 4,000 changes a second on 12 stores, each store sent 566 messages and made 73 fsyncs a second. The link observer caused about 12 of the responses. Ingest was never paced: a gateway got a request every 250 ms, and took each gap for a pause. A conditional write to eight shards now always waits for the next tick. That left 485 messages and 35 fsyncs.
+
+Longer ticks were tried on a busy host, one run each. They save CPU only far below the limit, so the schedule is unchanged.
+
+| Tick in ms, ticks in a round | At 5,000/s: store CPU in µs a change; p99 in s | At 8,000/s |
+|---|---|---|
+| **50, 6** | 501; 1.11 | 390; 1.91 |
+| 75, 4 | 444; 0.93 | 398; 2.26 |
+| 100, 4 | 385; 1.18 | 395; 3.47 |
+
+## Measurements
+
+160115b5 and 750b2cb7 alternated on a 32-core AMD EPYC VM, and passed `verify`. The first already forced no elections of busy stores, and neither had admission by the drain rate. 16 cores ran the 12 stores of unequal speed, and the others `bench --saturate --duration 20s --preload 50000` on three stores.
+
+| | Before | After |
+|---|---|---|
+| Store CPU at 5,000/s, µs a change | 485, 467, 476 | 438, 383, 397 |
+| Indexed of 16,000/s, during 22 s | 15,933, 10,606, 14,431 | 7,096, 15,726, 15,460 |
+| Locked rows at most, thousands | 429, 958, 727 | 501, 666, 571 |
+| Three stores, changes a second | 27,852, 30,880, 32,164 | 30,702, 33,173, 32,314 |
+
+The first line is a gain, which is the paced ingest's. The rates under overload do not differ beyond the noise: once busy stores keep their leaders, a long queue costs mainly latency. In the slowest run a change cost twice the usual CPU; its cause was not found.

@@ -1,18 +1,23 @@
 package protocol_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -60,6 +65,51 @@ func TestRowsOfSeveralStoresShareTransaction(t *testing.T) {
 			f.waitForObserver(recording)
 			return isShared.Load()
 		})
+	})
+}
+
+// Failure: the rows of one store wait for the late claim of another, or those of the late one for the next round.
+func TestLateClaimDelaysNoRow(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		const claimDelay, maxWait, rowCount = 300 * time.Millisecond, 100 * time.Millisecond, 100
+		f := startFixture(t, clustertest.Options{StoreCount: 2, ReplicaCount: 1})
+		f.splitAt("t:m")
+		if f.findShard("t:a").Membership.Members[0].NodeId == f.findShard("t:z").Membership.Members[0].NodeId {
+			f.moveOnlyReplica("t:z")
+		}
+		var arrivalTimes sync.Map
+		var lateCount atomic.Int64
+		worker := f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
+			if request.GetClaim().GetTimestamp() == 0 {
+				return nil
+			}
+			return func(response *pb.Response) {
+				rows := response.Claim.GetRows()
+				if len(rows) > 0 && bytes.Compare(rows[0].Row, rowcodec.EncodeRowKey("t", "m")) > 0 {
+					lateCount.Add(1)
+					time.Sleep(claimDelay)
+				}
+				for _, row := range rows {
+					arrivalTimes.Store(string(row.Row), time.Now())
+				}
+			}
+		}))
+		timer := observer.Observer{Name: "timer", Table: "t", Column: column, Weak: true}
+		timer.Observe = func(_ context.Context, _ client.ReadWriter, rows []string) error {
+			for _, row := range rows {
+				if arrivalTime, exists := arrivalTimes.Load(string(rowcodec.EncodeRowKey("t", row))); exists {
+					assert.Less(t, time.Since(arrivalTime.(time.Time)), maxWait, row)
+				}
+			}
+			return nil
+		}
+		f.startWorker(worker, timer)
+		for index := range rowCount {
+			f.setCells("x", fmt.Sprint("t:a", index), fmt.Sprint("t:z", index))
+			time.Sleep(40 * time.Millisecond)
+		}
+		f.waitForObserver(timer)
+		require.Greater(t, lateCount.Load(), int64(3))
 	})
 }
 

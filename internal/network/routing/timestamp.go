@@ -54,6 +54,7 @@ func (r *Router) AllocateTimestamp(ctx context.Context) (uint64, error) {
 // AllocateTimestamps is AllocateTimestamp for count consecutive timestamps, of which it
 // returns the first.
 func (r *Router) AllocateTimestamps(ctx context.Context, count int) (uint64, error) {
+	defer beginWait(ctx).endWait()
 	waiter := timestampWaiter{ctx: ctx, count: count, result: r.timestampResults.Get().(chan uint64)}
 	r.timestampWaiters.Push(waiter)
 	// The batcher closes the result of every waiter that was pushed before the router

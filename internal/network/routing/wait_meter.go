@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// WaitMeter measures how long the holder of a context waits for shards. Concurrent calls count once, so
-// the remainder of an interval is time in the holder's own code. The zero value is ready for use.
+// WaitMeter measures how long the holder of a context waits for shards and timestamps. Concurrent calls count
+// once, so the remainder of an interval is time in the holder's own code. The zero value is ready for use.
 type WaitMeter struct {
 	mutex                  sync.Mutex
 	callCount, activeCount int
@@ -18,7 +18,7 @@ type WaitMeter struct {
 
 type waitMeterKey struct{}
 
-// WithWaitMeter returns a context whose calls to shards are recorded in meter.
+// WithWaitMeter returns a context whose calls to the cluster are recorded in meter.
 func WithWaitMeter(ctx context.Context, meter *WaitMeter) context.Context {
 	return context.WithValue(ctx, waitMeterKey{}, meter)
 }

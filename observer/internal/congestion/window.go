@@ -97,7 +97,9 @@ func (w *Window) IsCongested(targetLatency time.Duration, isLimitedByMemory bool
 	}
 	var excess float64
 	for _, sample := range w.samples {
-		excess += sample.Size * (sample.StoreTime.Seconds() - maxSeconds)
+		// A worker that lacks CPU is also slow to send requests and to read responses.
+		ownTime := sample.End.Sub(sample.Start) - sample.StoreTime
+		excess += sample.Size * (sample.StoreTime.Seconds() - max(maxSeconds, ownTime.Seconds()))
 	}
 	return excess > 0
 }

@@ -204,3 +204,15 @@ func TestLaterObserverGetsEqualShareOfOverloadedStores(t *testing.T) {
 	require.InDelta(t, 0.5, float64(sumFinished()-initialCount)/10/computeMean(result.rates), 0.2)
 	require.Less(t, slices.Max(result.maxLatencies), 2.0)
 }
+
+func TestWorkerThatLacksCPUSeesNoCongestion(t *testing.T) {
+	t.Parallel()
+	for ownTime, expected := range map[time.Duration]bool{targetLatency / 2: true, 2 * targetLatency: false} {
+		var window congestion.Window
+		start := convertSeconds(0)
+		window.RecordSample(congestion.Sample{
+			Start: start, End: start.Add(ownTime + targetLatency), StoreTime: targetLatency, Size: 1, InFlight: 1,
+		})
+		require.Equal(t, expected, window.IsCongested(targetLatency, false), ownTime)
+	}
+}
