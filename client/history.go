@@ -5,8 +5,8 @@ import (
 	"errors"
 )
 
-// GetHistoryStart returns the timestamp of the cluster's last restore, recovery of shards
-// or rebuild of the coordinators, or zero. A commit below it may be missing, and a
+// GetHistoryStart returns the timestamp of the cluster's last restore or recovery,
+// or zero. A commit below it may be missing, and a
 // snapshot below it fails with ErrSnapshotTooOld.
 //
 // It sends no request: the result is as recent as the client's last timestamp or read.

@@ -19,7 +19,6 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest/memnet"
-	"github.com/cutwater/cutwater/internal/base/sealed"
 	"github.com/cutwater/cutwater/internal/coordinator"
 	"github.com/cutwater/cutwater/internal/network/tunnel"
 	"github.com/cutwater/cutwater/internal/node"
@@ -69,23 +68,12 @@ type Options struct {
 type Cluster struct {
 	// CoordinatorNodes are named coordinator-1 and up; StoreNodes, store-1 and up.
 	CoordinatorNodes, StoreNodes []*Node
-	// RebuildStoreCount is the --rebuild-store-count of the coordinators that start from now on. Zero
-	// selects the number of stores that ran at RebuildCoordinators, or 1. A negative value omits the flag.
-	RebuildStoreCount int
-	// RebuildClusterID is the --rebuild-cluster-id of the coordinators that start from now on. Zero selects
-	// the cluster of Start or ReplaceAllNodes. OmitsRebuildClusterID omits the flag.
-	RebuildClusterID      uint64
-	OmitsRebuildClusterID bool
 	// LostCoordinators has the addresses that a coordinator gets as --declare-lost, with --accept-data-loss, at its start.
 	LostCoordinators []string
 
 	t       testing.TB
 	options Options
 	client  *client.Client
-	// The next three fields are set by RebuildCoordinators.
-	formerCoordinators       []string
-	defaultRebuildStoreCount int
-	defaultRebuildClusterID  uint64
 	// nodeCount includes replaced nodes, and makes in-memory addresses unique.
 	nodeCount int
 }
@@ -160,25 +148,6 @@ func (c *Cluster) ReplaceCoordinator(index int) *Node {
 	return n
 }
 
-// RebuildCoordinators replaces the disks of all coordinators by empty ones, and starts
-// them as a group that takes over the stores.
-func (c *Cluster) RebuildCoordinators() {
-	router := sealed.GetContent(c.client).GetRouter()
-	if router.GetClusterID() == 0 {
-		c.waitUntilServing()
-	}
-	c.defaultRebuildClusterID = router.GetClusterID()
-	for _, n := range c.CoordinatorNodes {
-		n.Stop()
-		n.Disk = vfs.NewCrashableMem()
-	}
-	runningStores := slices.DeleteFunc(slices.Clone(c.StoreNodes), func(n *Node) bool { return n.result == nil || n.HasExited() })
-	c.formerCoordinators, c.defaultRebuildStoreCount = c.Coordinators(), max(len(runningStores), 1)
-	for _, n := range c.CoordinatorNodes {
-		n.Start()
-	}
-}
-
 // ReplaceAllNodes stops the cluster, and starts an empty one at the same addresses. It does
 // not wait until that serves. Earlier clients fail with client.ErrClusterReplaced.
 func (c *Cluster) ReplaceAllNodes() {
@@ -187,7 +156,7 @@ func (c *Cluster) ReplaceAllNodes() {
 		n.Stop()
 		n.Disk = vfs.NewCrashableMem()
 	}
-	c.formerCoordinators, c.client = nil, c.NewClient()
+	c.client = c.NewClient()
 	for _, n := range nodes {
 		n.Start()
 	}
@@ -225,19 +194,12 @@ func (c *Cluster) newLogger(nodeName string) *slog.Logger {
 	return c.options.Logger.With("node", nodeName)
 }
 
-func (c *Cluster) getRebuildClusterID() uint64 {
-	if c.OmitsRebuildClusterID {
-		return 0
-	}
-	return cmp.Or(c.RebuildClusterID, c.defaultRebuildClusterID)
-}
-
 func (c *Cluster) runCoordinator(ctx context.Context, config node.Config) error {
 	return coordinator.Run(ctx, coordinator.Config{
-		Node: config, Peers: c.Coordinators(), LostPeers: c.LostCoordinators, RebuildFrom: c.formerCoordinators, ReplicaCount: c.options.ReplicaCount,
-		Retention: c.options.Retention, DeadStoreTimeout: c.options.DeadStoreTimeout, Clock: c.options.Clock, AcceptsDataLoss: len(c.LostCoordinators)+len(c.formerCoordinators) > 0,
-		SplitLoad: c.options.SplitLoad, MergeDelay: c.options.MergeDelay, RebuildStoreCount: max(cmp.Or(c.RebuildStoreCount, c.defaultRebuildStoreCount), 0),
-		FailureDomain: c.options.FailureDomains[config.Name], RebuildClusterID: c.getRebuildClusterID(),
+		Node: config, Peers: c.Coordinators(), LostPeers: c.LostCoordinators, AcceptsDataLoss: len(c.LostCoordinators) > 0,
+		ReplicaCount: c.options.ReplicaCount, Retention: c.options.Retention, DeadStoreTimeout: c.options.DeadStoreTimeout,
+		Clock: c.options.Clock, SplitLoad: c.options.SplitLoad, MergeDelay: c.options.MergeDelay,
+		FailureDomain: c.options.FailureDomains[config.Name],
 	})
 }
 

@@ -19,6 +19,8 @@ import (
 	"github.com/cutwater/cutwater/internal/process/monitor"
 )
 
+const dataDirectory = "/data"
+
 var errKilled = errors.New("the node was killed")
 
 // Node is one coordinator or store. Its methods are for one goroutine at a time.
@@ -73,7 +75,7 @@ func (c *Cluster) newNode(name string, run func(context.Context, node.Config) er
 func (n *Node) Start() {
 	options := n.cluster.options
 	config := node.Config{
-		Name: n.Name, DataDirectory: "/data", Listener: n.newListener(), LogRetentionBytes: options.LogRetentionBytes,
+		Name: n.Name, DataDirectory: dataDirectory, Listener: n.newListener(), LogRetentionBytes: options.LogRetentionBytes,
 		FS: errorfs.Wrap(n.Disk, errorfs.InjectorFunc(n.refuseWriteIfKilled)), RuntimeFS: n.Memory, Logger: n.cluster.newLogger(n.Name),
 	}
 	if n.WrapDisk != nil {

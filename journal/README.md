@@ -46,7 +46,8 @@ Entries name builds by commit. v0.1.0 is 5ddd1e8, v0.2.0 is 997f42e, v0.3.0 is e
 - [restart-record](decisions/restart-record.md): Proving that a directory is current
 - [coordinator-recovery](decisions/coordinator-recovery.md): Rebooting a coordinator while another is down
 - [even-coordinator-groups](decisions/even-coordinator-groups.md): Why there are four or six coordinators
-- [lost-quorum](decisions/lost-quorum.md): Recovering shards and coordinators that have lost a majority
+- [recovery-as-new-cluster](decisions/recovery-as-new-cluster.md): One offline procedure for any lost quorum
+- [lost-quorum](decisions/lost-quorum.md): An earlier design: recovering shards and coordinators that have lost a majority
 - [fault-model-limits](decisions/fault-model-limits.md): Proofs of what no node can detect
 
 ## Freshness under faults

@@ -88,25 +88,26 @@ func TestSweepRestartsInNewHistory(t *testing.T) {
 					require.NoError(t, f.index.sweeper.BeginBlockChange(t.Context(), spamBlock, BlockApplying))
 				}
 				f.runSweepWithoutEffect()
+				result := make(chan error, 1)
 				completeChange := func() (err error) {
+					sweeper := f.index.sweeper
 					for err = client.ErrUnavailable; client.IsTransient(err); {
-						err = f.index.sweeper.CompleteChange(t.Context(), BlockStatus{Block: spamBlock, State: test.state})
+						err = sweeper.CompleteChange(t.Context(), BlockStatus{Block: spamBlock, State: test.state})
 					}
 					return err
 				}
+				stopWorker()
 				if test.isRunningBeforeLoss {
 					// The sweep passes its phases, and waits for this page.
-					stopWorker()
 					f.writeChanges(parseChange(t, "https://b.com/", 1, `"links":[]`))
-					result := make(chan error, 1)
-					go func(run func() error) { result <- run() }(completeChange)
-					completeChange = func() error { return <-result }
+					go func() { result <- completeChange() }()
 					require.NoError(t, indexwait.Sleep(t.Context(), 10*time.Second))
 					require.Empty(t, result)
 				}
-				cluster.RebuildCoordinators()
+				f.recoverCluster(cluster)
+				f.startWorker()
 				if test.isRunningBeforeLoss {
-					f.startWorker()
+					require.ErrorIs(t, <-result, client.ErrClusterReplaced)
 				} else if test.isAbandoned {
 					f.startMaintenance()
 					f.waitForBlockState(spamBlock, BlockActive)

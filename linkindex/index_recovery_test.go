@@ -1,7 +1,6 @@
 package linkindex
 
 import (
-	"sync"
 	"testing"
 	"time"
 
@@ -40,9 +39,15 @@ func TestRepairRecreatesMetadataThatANewHistoryLacks(t *testing.T) {
 			transaction.Delete(schema.SchemaVersionKey)
 			transaction.Delete(schema.SuffixListKey)
 		})
-		cluster.RebuildCoordinators()
+		f.recoverCluster(cluster)
 		f.repairIndex()
 	})
+}
+
+// recoverCluster replaces the cluster by a recovered one, and opens its index.
+func (f *fixture) recoverCluster(nodes *clustertest.Cluster) {
+	nodes.Recover(nodes.StoreNodes...)
+	*f = *openFixture(f.t, nodes)
 }
 
 // dropNotification clears the notifications of the page url without indexing it.
@@ -65,7 +70,7 @@ func TestVerifyAndRepairFindLostNotificationBehindABacklog(t *testing.T) {
 		f.writeChanges(parseChange(t, sourceA+"backlog", 1, `"links":[]`))
 		f.writeChanges(parseChange(t, sourceA, 1, linksToSpam))
 		f.dropNotification(sourceA)
-		cluster.RebuildCoordinators()
+		f.recoverCluster(cluster)
 		report := f.verifyIndex()
 		require.Len(t, report.Differences, 1)
 		require.Equal(t, sourceA, report.Differences[0].Row)
@@ -77,26 +82,22 @@ func TestVerifyAndRepairFindLostNotificationBehindABacklog(t *testing.T) {
 	})
 }
 
-// The lock holds the stable timestamp below the page, so the verification cannot tell that its notification is lost.
+// Until the inherited lock is resolved, it holds the stable timestamp below the page whose notification is lost.
 func TestRepairNotifiesInheritedPageBehindOlderLock(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		cluster := clustertest.Start(t, clustertest.Options{Network: new(memnet.Network)})
 		f := openFixture(t, cluster)
 		router, err := routing.New(cluster.Coordinators(), cluster.NewDialOptions())
 		require.NoError(t, err)
-		closeRouter := sync.OnceFunc(func() { router.Close() })
-		defer closeRouter()
+		defer router.Close()
 		undecidedWriter{t: t, router: router}.Set(client.Key{Table: schema.PageTable, Row: schema.EncodeURLKey(sourceA + "locked"), Column: schema.SourceColumn}, nil)
 		f.writeChanges(parseChange(t, sourceA, 1, linksToSpam))
 		f.dropNotification(sourceA)
-		cluster.RebuildCoordinators()
+		f.recoverCluster(cluster)
 		verification, err := f.index.BeginVerification(t.Context())
 		require.NoError(t, err)
 		defer verification.Close()
-		closeRouter() // The lock expires.
-		var result RepairReport
-		require.NoError(t, f.index.verifier.RepairVerification(t.Context(), verification, &result))
-		require.Zero(t, result.RepairedCount)
+		require.NoError(t, f.index.verifier.RepairVerification(t.Context(), verification, &RepairReport{}))
 		f.startWorker()
 		f.waitUntilIndexed(f.takeSnapshot().Timestamp())
 		require.Len(t, f.listVerifiedLinks(), 3)
@@ -108,7 +109,7 @@ func TestVerifyAcceptsInheritedPageThatIsIndexedAfterItsSnapshot(t *testing.T) {
 		cluster := clustertest.Start(t, clustertest.Options{Network: new(memnet.Network)})
 		f := openFixture(t, cluster)
 		f.writeChanges(parseChange(t, sourceA, 1, linksToSpam))
-		cluster.RebuildCoordinators()
+		f.recoverCluster(cluster)
 		verification, err := f.index.BeginVerification(t.Context())
 		require.NoError(t, err)
 		defer verification.Close()

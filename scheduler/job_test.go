@@ -154,7 +154,8 @@ func runFaultyJob(t *testing.T, cluster *clustertest.Cluster, seed uint64) {
 			for client.IsTransient(err) && processContext.Err() == nil {
 				err = New(process, stateTable).Execute(processContext, job)
 			}
-			assert.True(t, err == nil || errors.Is(err, errFinished) || processContext.Err() != nil, err)
+			isExpected := err == nil || errors.Is(err, errFinished) || errors.Is(err, client.ErrClusterReplaced)
+			assert.True(t, isExpected || processContext.Err() != nil, err)
 		})
 	}
 	startProcess()
@@ -167,7 +168,7 @@ func runFaultyJob(t *testing.T, cluster *clustertest.Cluster, seed uint64) {
 		case fault == 4:
 			require.NoError(t, restartJob(ctx, operator))
 		case fault == 5:
-			cluster.RebuildCoordinators()
+			cluster.Recover(cluster.StoreNodes...)
 			operator = cluster.NewClient()
 		}
 		startProcess()

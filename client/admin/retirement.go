@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/grpc/status"
 
-	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/network/routing"
 	"github.com/cutwater/cutwater/internal/network/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -18,7 +17,6 @@ import (
 // still give it one, which the leader of every shard must confirm. The store
 // takes no replica again; start it with an empty directory to reuse the machine.
 func (c *Client) Drain(ctx context.Context, storeName string) error {
-	var requestedHistoryStart client.Timestamp
 	// target becomes the ID, since another store can take over the name.
 	target := storeName
 	for isRequested := false; ; isRequested = true {
@@ -26,14 +24,8 @@ func (c *Client) Drain(ctx context.Context, storeName string) error {
 		if err != nil {
 			return err
 		}
-		// Coordinators that are being rebuilt list only some stores, and can lose the request.
-		// They allocate no timestamp until they have started a new history.
-		if _, err := c.cluster.AllocateTimestamp(ctx); err != nil {
-			return fmt.Errorf("drain store %q: %w", storeName, err)
-		}
 		target = cluster.resolveStoreName(target)
-		if historyStart := c.cluster.GetHistoryStart(); !isRequested || historyStart != requestedHistoryStart {
-			requestedHistoryStart = historyStart
+		if !isRequested {
 			if err := c.retireStore(ctx, &pb.RetireStoreRequest{Name: target}); err != nil {
 				return err
 			}

@@ -25,7 +25,7 @@ var (
 	nonzeroFlagNames = []string{
 		"endpoint", "checkpoint", "run-id", "views", "interval", "gc-retention", "dead-store-timeout", "shutdown-timeout", "max-lag", "retain-changes",
 		"token-file", "ca-file", "snapshot", "min-snapshot", "index-id", "to", "base", "files", "kind", "column", "prefix", "end", "not-seen-since",
-		"name", "failure-domain", "rebuild-from", "declare-lost", "gateway-hosts", "coordinators", "data-dir",
+		"name", "failure-domain", "declare-lost", "gateway-hosts", "coordinators", "data-dir",
 	}
 
 	// remotePathPattern matches "s3://", its cleaned form "s3:/", and "user@host:/". A scheme has at

@@ -30,7 +30,7 @@ With --json, each event also has time, kind and message, and "unfinished" if its
 is not recorded. lag_samples has the greatest lag of each minute of the last day.
 
 The coordinators keep about 30,000 events. Their leader samples once a second, and
-so misses briefer states. Backups have no events, and a rebuild loses them.`,
+so misses briefer states. Backups have no events, and a recovery loses them.`,
 		Example: "  cutwater events --since-time 2027-01-08T22:00:00Z\n  cutwater events --kind lag --limit 10",
 		Args:    requireNoArguments,
 	}, func(ctx context.Context, gateway *api.Client, _ []string) (*admin.EventLog, error) {

@@ -6,9 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
@@ -16,21 +14,6 @@ import (
 	"github.com/cutwater/cutwater/internal/api"
 	"github.com/cutwater/cutwater/internal/jobs/loader"
 )
-
-// recoverShards empties two of the three stores, and runs recover-shards.
-func (s testSystem) recoverShards(t *testing.T) {
-	lostStores := s.cluster.StoreNodes[:2]
-	for _, store := range lostStores {
-		store.Stop()
-		store.Disk = vfs.NewCrashableMem()
-	}
-	for _, store := range lostStores {
-		store.Start()
-	}
-	require.Eventually(t, func() bool {
-		return runCommand(t, "recover-shards", "--coordinators", s.coordinators, "--accept-data-loss").exitCode == 0
-	}, 2*time.Minute, 100*time.Millisecond)
-}
 
 // Failure: the ingest exits with 0, and its checkpoint skips records that the cluster lacks.
 func TestIngestAndItsCheckpointEndWithTheHistory(t *testing.T) {
@@ -40,9 +23,9 @@ func TestIngestAndItsCheckpointEndWithTheHistory(t *testing.T) {
 		storeCount int
 		endHistory func(testSystem, *testing.T)
 	}{
-		"replaced cluster":     {1, func(s testSystem, _ *testing.T) { s.cluster.ReplaceAllNodes() }},
-		"rebuilt coordinators": {1, func(s testSystem, _ *testing.T) { s.cluster.RebuildCoordinators() }},
-		"recovered shards":     {3, testSystem.recoverShards},
+		"replaced cluster":  {1, func(s testSystem, _ *testing.T) { s.cluster.ReplaceAllNodes() }},
+		"lost coordinators": {1, func(s testSystem, _ *testing.T) { s.cluster.Recover(s.cluster.StoreNodes...) }},
+		"recovered shards":  {3, func(s testSystem, _ *testing.T) { s.cluster.Recover(s.cluster.StoreNodes[2]) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -129,10 +112,11 @@ func TestSnapshotAndTransactionEndWithTheHistory(t *testing.T) {
 	key := client.Key{Table: "other", Row: "row", Column: "column"}
 	system.writeCells(t, func(transaction client.ReadWriter) { transaction.Set(key, nil) })
 	snapshot := system.takeSnapshot(t)
-	system.recoverShards(t)
+	system.cluster.Recover(system.cluster.StoreNodes[2])
 	_, err := snapshot.Get(t.Context(), key)
-	require.ErrorIs(t, err, client.ErrSnapshotTooOld)
+	require.ErrorIs(t, err, client.ErrClusterReplaced)
 
+	system.client = system.cluster.NewClient()
 	transaction, err := system.client.Begin(t.Context())
 	require.NoError(t, err)
 	system.cluster.ReplaceAllNodes()

@@ -33,7 +33,7 @@ func startReplicatedIndex(t *testing.T) testSystem {
 // recoverShardsWithoutLoss begins a new history in which the surviving store has every commit.
 func (s testSystem) recoverShardsWithoutLoss(t *testing.T) {
 	s.requireSuccess(t, "verify", "--replicas")
-	s.recoverShards(t)
+	s.cluster.Recover(s.cluster.StoreNodes[2])
 }
 
 // runCommandAcrossRecovery delays the command's requests for path until beforeRecovery and a recovery have run.

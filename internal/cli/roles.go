@@ -3,10 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -73,9 +71,6 @@ it is the only coordinator.`,
 		if !slices.Contains(config.Peers, config.Node.AdvertiseAddress) {
 			return newUsageError("--coordinators does not include this node's address %s; set --listen or --advertise to one of its items", config.Node.AdvertiseAddress)
 		}
-		if _, err := parseCoordinatorAddresses(config.RebuildFrom); err != nil {
-			return err
-		}
 		for _, address := range config.LostPeers {
 			if address == config.Node.AdvertiseAddress || !slices.Contains(config.Peers, address) {
 				return newUsageError("--declare-lost %s is not another coordinator of --coordinators", address)
@@ -88,15 +83,9 @@ it is the only coordinator.`,
 		return coordinator.Run(ctx, config)
 	})
 	command.Flags().StringSliceVar(&config.LostPeers, "declare-lost", nil, "`addresses` of coordinators that are down, and that this restart need not wait for")
-	command.Flags().StringSliceVar(&config.RebuildFrom, "rebuild-from", nil, "`addresses` of the former coordinators, which lost their majority; bootstrap a group that takes over their stores")
-	command.Flags().BoolVar(&config.AcceptsDataLoss, "accept-data-loss", false, "allow --rebuild-from and --declare-lost, which can drop commits, and start a new timeline")
-	addIntegerFlag(command, &config.RebuildStoreCount, 1, "rebuild-store-count", "stores that still have their data, running or not; a rebuild requires it, and waits for that many")
-	command.Flags().Func("rebuild-cluster-id", "hexadecimal `ID` of the cluster that a rebuild takes over; without it, the rebuild waits and logs the IDs of the running stores", func(value string) (err error) {
-		if config.RebuildClusterID, err = strconv.ParseUint(value, 16, 64); err != nil || config.RebuildClusterID == 0 {
-			return errors.New("expected 1 to 16 hexadecimal digits, as in the message `belongs to cluster`")
-		}
-		return nil
-	})
+	command.Flags().BoolVar(&config.AcceptsDataLoss, "accept-data-loss", false,
+		"allow --declare-lost, which can drop commits, and start a new timeline")
+	addRemovedFlags(command, recoveryReplacement, "rebuild-from", "rebuild-store-count", "rebuild-cluster-id")
 	addStatefulNodeFlags(command, &config.Node)
 	command.Flags().StringVar(&config.FailureDomain, "failure-domain", "", "`name` of the zone, during whose maintenance this coordinator does not lead")
 	addIntegerFlag(command, &config.ReplicaCount, 1, "replicas", "replicas of each shard (default 3)")

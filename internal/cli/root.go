@@ -162,10 +162,10 @@ counts, the reverse-link index, duplicate clusters and domain summaries.`,
 	addGroup("Queries", newCountCommand(), newInlinksCommand(), newRedirectsCommand(), newDuplicatesCommand(), newDomainCommand(), newPageCommand(),
 		newFeaturesCommand(), newReferrersCommand(), newTopCommand(), newExportCommand(), newWatchCommand(), newFeedCommand(), newConvertCheckpointCommand())
 	addGroup("Operations", newStatusCommand(), newEventsCommand(), newScanCommand(), newObserversCommand(), newRemoveObserverCommand(), newVerifyCommand(), newBackupCommand(), newRestoreCommand(),
-		newUpgradeCommand(), newMaintenanceCommand(), newDrainCommand(), newDeclareLostCommand(), newRecoverShardsCommand())
+		newUpgradeCommand(), newMaintenanceCommand(), newDrainCommand(), newDeclareLostCommand(), newRecoverCommand())
 	addGroup("Nodes", newCertCommand(), newCoordinatorCommand(), newStoreCommand(), newWorkerCommand(), newGatewayCommand())
 	addGroup("Benchmarks", newGenerateCommand(), newBenchCommand())
-	root.AddCommand(newVersionCommand())
+	root.AddCommand(newVersionCommand(), newRemovedCommand("recover-shards", recoveryReplacement))
 	addArgumentChecks(root)
 	return root
 }

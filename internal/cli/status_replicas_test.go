@@ -11,7 +11,7 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// Failure: after recover-shards, all listed stores are live, and status names no problem.
+// Failure: after a recovery, all listed stores are live, and status names no problem.
 func TestStatusCountsShardsThatLackVoters(t *testing.T) {
 	t.Parallel()
 	var keepsOneVoter atomic.Bool

@@ -38,12 +38,12 @@ from P+4 up. One monitoring port for each node follows: 16 ports by default.
                          monitor_address and log_file. It exists only while the
                          cluster serves, and is replaced atomically.
   D/logs/NAME.log        the output of one node, over all runs
-  D/former-coordinators  left by --accept-data-loss; may be deleted
+  D/before-recovery-ID   the directories that --accept-data-loss has replaced
 
 The command exits with 1 if a port is busy, another 'up' runs in D, the cluster does
-not serve within 2 minutes, or D was rolled back to an old copy. In the last case,
---accept-data-loss serves the old state under a new index_id; if a store's log then
-asks for 'cutwater recover-shards', run that while the command waits.
+not serve within 2 minutes, or D was rolled back to an old copy. With
+--accept-data-loss, it first runs 'cutwater recover' if D is an old copy or has lost
+a quorum. The cluster then has a new index_id.
 
 A node gets SIGKILL 15 s after SIGTERM. None outlives the command, even after SIGKILL.`,
 		Example: "  cutwater up --data-dir data\n  cutwater up --data-dir data --stores 5 --base-port 9000 --memory 1GiB",
@@ -68,7 +68,8 @@ A node gets SIGKILL 15 s after SIGTERM. None outlives the command, even after SI
 	addLogLevelFlag(command, &config.LogLevel, "level of the logs of the nodes")
 	command.Flags().BoolVar(&config.EnableDebug, "debug", false, debugUsage+" of every node")
 	command.Flags().BoolVar(&config.EnableTLS, "tls", false, localTLSUsage)
-	command.Flags().BoolVar(&config.AcceptsDataLoss, "accept-data-loss", false, "if D is an old copy, continue from it in a new timeline")
+	command.Flags().BoolVar(&config.AcceptsDataLoss, "accept-data-loss", false,
+		"recover D if it is an old copy or has lost a quorum")
 	command.Flags().BoolVar(&isJSON, "json", false, "print the content of cluster.json once the cluster serves")
 	return command
 }

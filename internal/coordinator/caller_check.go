@@ -2,8 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,7 +12,6 @@ import (
 	"github.com/cutwater/cutwater/internal/coordinator/membership"
 	"github.com/cutwater/cutwater/internal/network/routing"
 	"github.com/cutwater/cutwater/internal/network/rpc"
-	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // An empty coordinator that is started without its list bootstraps a cluster of one, although the
@@ -25,8 +22,6 @@ const (
 	peerClusterHeader = "cutwater-peer-cluster"
 	// mismatchDuration outlasts the interval of such calls.
 	mismatchDuration = 4 * membership.PollInterval
-	// maxStoreClusterCount bounds the cluster IDs that each heartbeat response repeats.
-	maxStoreClusterCount = 16
 )
 
 var errClusterIDMismatch = status.Error(codes.Unavailable, "cluster ID mismatch: this coordinator has bootstrapped a separate cluster at an address of another group; start it with an empty data directory and that group's --coordinators")
@@ -37,32 +32,10 @@ type callerCheck struct {
 	coordinator *coordinator
 	// mismatchTime is when another group last called this coordinator as its peer.
 	mismatchTime atomic.Pointer[time.Time]
-
-	mutex sync.Mutex
-	// storeClusterIDs has the first maxStoreClusterCount values of routing.StoreClusterHeader.
-	storeClusterIDs []uint64
-}
-
-func (k *callerCheck) recordStoreCluster(clusterID uint64) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	if len(k.storeClusterIDs) < maxStoreClusterCount && !slices.Contains(k.storeClusterIDs, clusterID) {
-		k.storeClusterIDs = append(k.storeClusterIDs, clusterID)
-	}
-}
-
-// listOtherStoreClusters returns the value of pb.HeartbeatResponse.RejectedClusterIds.
-func (k *callerCheck) listOtherStoreClusters(ownClusterID uint64) []uint64 {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(k.storeClusterIDs), func(clusterID uint64) bool { return clusterID == ownClusterID })
 }
 
 // interceptCall is a grpc.UnaryServerInterceptor.
 func (k *callerCheck) interceptCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-	if storeClusterID := rpc.GetHeaderID(ctx, routing.StoreClusterHeader); storeClusterID != 0 {
-		k.recordStoreCluster(storeClusterID)
-	}
 	c, clusterID := k.coordinator, k.coordinator.getKnownStoreClusterID()
 	if clusterID == 0 {
 		return handle(ctx, request)
@@ -92,18 +65,13 @@ func (c *coordinator) identifyCaller(ctx context.Context, method string, request
 // isUnusedSoleMember reports whether the coordinator is a group of one that has no data to serve.
 func (c *coordinator) isUnusedSoleMember() bool {
 	r := c.replica.Load()
-	return len(c.config.Peers) == 1 && r != nil && r.State.GetFirstShard() == nil && r.State.GetRebuild() == nil
+	return len(c.config.Peers) == 1 && r != nil && !r.State.HasShards()
 }
 
 // getKnownStoreClusterID returns the value of pb.IdentifyResponse.StoreClusterId.
 func (c *coordinator) getKnownStoreClusterID() uint64 {
-	var rebuild *pb.Rebuild
 	if r := c.replica.Load(); r != nil {
-		rebuild = r.State.GetRebuild()
+		return r.State.GetHistory().ClusterId
 	}
-	identity := c.identity.Load()
-	if rebuild != nil || identity.IsRebuilt || len(identity.FounderNodeIds) == 0 {
-		return rebuild.GetClusterId()
-	}
-	return identity.ClusterId
+	return c.identity.Load().StoreClusterId
 }

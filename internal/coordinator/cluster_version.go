@@ -28,13 +28,12 @@ func (l *leader) raiseClusterVersion(version uint32) error {
 	return l.term.Propose(&pb.CoordinatorCommand{ClusterVersion: version})
 }
 
-// adoptClusterVersion sets the version of a new cluster before its first shard, and restores that of
-// a rebuilt group from an admitted store, which reports only a finalized version.
-func (c *coordinator) adoptClusterVersion(l *leader, request *pb.HeartbeatRequest) error {
-	if state := l.term.State; state.GetFirstShard() == nil && state.GetRebuild() == nil {
-		return l.raiseClusterVersion(upgrade.SelectInitialVersion(c.buildStatus(l).Coordinators))
+// setInitialClusterVersion sets the version of a new cluster before its first shard.
+func (c *coordinator) setInitialClusterVersion(l *leader) error {
+	if l.term.State.HasShards() {
+		return nil
 	}
-	return l.raiseClusterVersion(request.ClusterVersion)
+	return l.raiseClusterVersion(upgrade.SelectInitialVersion(c.buildStatus(l).Coordinators))
 }
 
 // learnClusterVersion records the version of the peers before this node votes, since its disk may be old.

@@ -35,17 +35,8 @@ type Config struct {
 	// LostPeers are those of Peers that a restarted coordinator does not wait for while
 	// they are down. That is safe unless this node's disk has been rolled back.
 	LostPeers []string
-	// RebuildFrom has the addresses of a group that has lost its quorum. If it is set, an
-	// empty coordinator founds a group that takes over the stores of that one.
-	RebuildFrom []string
-	// RebuildStoreCount is how many stores with data a rebuild waits for. No rebuild ends while it
-	// is zero on every coordinator.
-	RebuildStoreCount int
-	// RebuildClusterID is the cluster whose stores a rebuild takes over. No rebuild admits a store
-	// while it is zero on every coordinator.
-	RebuildClusterID uint64
-	// AcceptsDataLoss allows RebuildFrom and LostPeers, and lets a restarted coordinator recover
-	// without the voters for which Peers has no address left. Each starts a new timeline.
+	// AcceptsDataLoss allows LostPeers, and lets a restarted coordinator recover without the
+	// voters for which Peers has no address left. Each starts a new timeline.
 	AcceptsDataLoss bool
 	// FailureDomain, unless empty, makes the coordinator give up its leadership during the maintenance
 	// windows of that domain.
@@ -142,9 +133,6 @@ func (c *coordinator) run() (err error) {
 	c.incarnations, c.recovery = membership.NewIncarnations(c.ctx, c.peers), membership.NewRecovery(c.ctx, c.peers, c.getReplica)
 	state, err := c.loadState()
 	if err != nil {
-		return err
-	}
-	if err := c.checkRebuildIsNeeded(state); err != nil {
 		return err
 	}
 	c.publishIdentity(state)

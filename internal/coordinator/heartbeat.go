@@ -34,14 +34,12 @@ func (s server) handleHeartbeat(l *leader, request *pb.HeartbeatRequest) (*pb.He
 		return nil, status.Errorf(codes.FailedPrecondition, "the cluster is finalized at version %d, and release %s of store %q supports versions up to %d; upgrade this node",
 			version, build.GetRelease(), request.Store.GetName(), build.GetMaxClusterVersion())
 	}
-	// The reports may be of another history. This is read first, so that admitStore then knows the current one.
-	ignoresReports := l.directory.IsAwaitingLineages()
-	if ignoresReports {
-		request.Reports = nil
-	}
-	if err := l.admitStore(request); errors.Is(err, directory.ErrHeartbeatPrecedesLoss) {
+	if err := s.admitStore(l, request); errors.Is(err, directory.ErrHeartbeatPrecedesLoss) {
 		// Without a term, the response has a store that runs repeat its reports.
-		return &pb.HeartbeatResponse{ClusterId: l.generation.GetStoreClusterID(), Directory: l.term.State.GetDirectory(), ClusterVersion: l.term.State.GetClusterVersion()}, nil
+		state := l.term.State
+		return &pb.HeartbeatResponse{
+			ClusterId: state.GetHistory().ClusterId, Directory: state.GetDirectory(), ClusterVersion: state.GetClusterVersion(),
+		}, nil
 	} else if err != nil {
 		return nil, err
 	}
@@ -55,55 +53,28 @@ func (s server) handleHeartbeat(l *leader, request *pb.HeartbeatRequest) (*pb.He
 		"append_delays_us", request.AppendDelaysUs)
 	l.collector.RecordHeartbeat(request)
 	l.recorder.RecordHeartbeat(request)
-	if err := s.adoptClusterVersion(l, request); err != nil {
+	if err := s.setInitialClusterVersion(l); err != nil {
 		return nil, err
 	}
 	if err := l.directory.CreateFirstShard(); err != nil {
 		return nil, err
 	}
 	l.oracle.RecordStoredLimit(request.Barriers.GetTimestampLimit())
-	response := l.buildHeartbeatResponse(request)
-	if ignoresReports {
-		// The store repeats its reports once a response has the term.
-		response.Term = 0
-	}
-	// A rebuilt group has replaced no cluster by accident.
-	if l.term.State.GetRebuild() == nil {
-		response.RejectedClusterIds = s.callers.listOtherStoreClusters(response.ClusterId)
-	}
-	return response, nil
+	return l.buildHeartbeatResponse(request), nil
 }
 
 // admitStore registers the sender of request, unless it or this group is of another cluster or outdated.
-func (l *leader) admitStore(request *pb.HeartbeatRequest) error {
-	if err := l.rebuilder.CheckIsCurrent(request); err != nil {
+func (s server) admitStore(l *leader, request *pb.HeartbeatRequest) error {
+	if request.ClusterId == 0 {
+		return l.directory.RegisterStore(request)
+	}
+	if err := l.directory.CheckDirectory(request); err != nil {
 		return err
 	}
-	if err := l.rebuilder.AdoptCluster(request); err != nil {
-		return err
-	}
-	if request.ClusterId != 0 {
-		if clusterID := l.generation.GetStoreClusterID(); request.ClusterId != clusterID {
-			return status.Errorf(codes.FailedPrecondition, "the data directory of store %q belongs to cluster %x, but the coordinators serve cluster %x",
-				request.Store.GetName(), request.ClusterId, clusterID)
-		}
-		if err := l.directory.CheckOmittedStore(request); err != nil {
-			return err
-		}
-		if err := l.generation.CheckStore(request.Generation, request.CoordinatorGroup, request.CoordinatorPosition); err != nil {
-			return err
-		}
-	}
-	if err := l.directory.CheckMinTimestampLimit(request); err != nil {
-		return err
-	}
-	if err := l.directory.CheckLineage(request); err != nil {
-		return err
-	}
-	if err := l.directory.RestoreDirectory(request, l.oracle.GetLastTimestamp); err != nil {
-		return err
-	}
-	if err := l.rebuilder.CheckLostSplit(request); err != nil {
+	if err := s.checkStoreMemory(l, &pb.StoreDescription{
+		Generation: request.Generation, CoordinatorGroup: request.CoordinatorGroup,
+		CoordinatorPosition: request.CoordinatorPosition,
+	}); err != nil {
 		return err
 	}
 	return l.directory.RegisterStore(request)
@@ -112,20 +83,15 @@ func (l *leader) admitStore(request *pb.HeartbeatRequest) error {
 func (l *leader) buildHeartbeatResponse(request *pb.HeartbeatRequest) *pb.HeartbeatResponse {
 	state, nodeID := l.term.State, request.Store.GetNodeId()
 	response := &pb.HeartbeatResponse{
-		ClusterId: l.generation.GetStoreClusterID(), Generation: state.GetRebuild().GetGeneration(), Term: l.term.Number,
+		ClusterId: state.GetHistory().ClusterId, Generation: state.GetRebuild().GetGeneration(), Term: l.term.Number,
 		Directory: state.GetNewerDirectory(request.DirectoryVersion), CoordinatorGroup: state.DescribeGroup(), ClusterVersion: state.GetClusterVersion(),
 		DiskQuota: l.balancer.GetDiskQuota(),
 	}
 	l.balancer.AddSlowStores(response, nodeID)
 	response.SilentNodeIds, response.LaggingReplicaCount = l.balancer.ListSilentLeaders(nodeID), uint32(len(l.stores.ListLaggingShards(nodeID)))
-	if l.rebuilder.IsComplete() {
-		response.TimestampLimit, response.LastOracleTimestamp = l.oracle.RenewRequestedLimit(), max(l.oracle.GetLastTimestamp(), 1)
-		if request.Barriers.GetFinishedRebuild().GetGeneration() < response.Generation {
-			response.Cutoffs = state.GetRebuild().GetCutoffs()
-		}
-	}
-	// These are read later, so that they cover the end of the rebuild, and the commit of that limit.
-	response.RebuildAttempts = l.rebuilder.ExchangeAttempts(request.Barriers.GetRebuildAttempts())
+	response.TimestampLimit = l.oracle.RenewRequestedLimit()
+	response.LastOracleTimestamp = max(l.oracle.GetLastTimestamp(), 1)
+	// The position is read later, so that it covers the commit of that limit.
 	response.CoordinatorPosition = state.GetPosition()
 	for _, row := range request.LeaderlessRows {
 		response.CurrentShards = append(response.CurrentShards, state.ListShards(row, 1)...)

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/base/queue"
@@ -13,7 +14,6 @@ import (
 	"github.com/cutwater/cutwater/internal/coordinator/membership"
 	"github.com/cutwater/cutwater/internal/coordinator/oracle"
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
-	"github.com/cutwater/cutwater/internal/coordinator/rebuild"
 	"github.com/cutwater/cutwater/internal/coordinator/recorder"
 	"github.com/cutwater/cutwater/internal/network/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -27,8 +27,6 @@ type leader struct {
 	cancel       context.CancelFunc
 	stores       *directory.Tracker
 	directory    *directory.Manager
-	generation   *rebuild.GenerationCheck
-	rebuilder    *rebuild.Rebuilder
 	oracle       *oracle.Oracle
 	collector    *gc.Collector
 	balancer     *balancer.Balancer
@@ -36,6 +34,9 @@ type leader struct {
 	linkFaults   linkFaults
 	gateways     reportTable[*pb.GatewayReport]
 	recorder     *recorder.Recorder
+	// markCurrent closes isCurrent, once a store has passed checkStoreMemory.
+	isCurrent   chan struct{}
+	markCurrent func()
 	// operatorMutex serializes the calls of callWithCompleteStatus.
 	operatorMutex queue.LongMutex
 }
@@ -52,19 +53,17 @@ func (c *coordinator) startLeader(r *replica, termNumber uint64) *leader {
 		l.failoverTime = time.Now()
 	}
 	l.directory = directory.NewManager(term, l.stores, c.config.ReplicaCount)
-	l.generation = rebuild.NewGenerationCheck(term, l.stores, func(group *pb.CoordinatorGroup, position *pb.CoordinatorPosition) error {
-		if err := membership.CheckReportedGroup(term, group); err != nil {
-			return err
-		}
-		return c.checkReportedPosition(term, position)
-	})
-	l.rebuilder = rebuild.New(term, l.stores, l.directory, l.generation, rebuild.Config{NodeName: c.node.Name, GetStoreCount: c.getRebuildStoreCount, GetClusterID: c.getRebuildClusterID})
-	l.oracle = oracle.New(term, l.stores, l.rebuilder.WaitUntilServing, mayFollowRollback)
+	l.isCurrent = make(chan struct{})
+	l.markCurrent = sync.OnceFunc(func() { close(l.isCurrent) })
+	if rebuild := r.State.GetRebuild(); rebuild != nil && !rebuild.IsComplete {
+		term.Fail(errUnfinishedRebuild)
+	}
+	l.oracle = oracle.New(term, l.stores, l.waitUntilServing, mayFollowRollback)
 	l.collector = gc.NewCollector(term, l.oracle, c.config.Retention)
 	l.balancer = balancer.New(term, l.stores, placement.Config{ReplicaCount: c.config.ReplicaCount, SplitLoad: c.config.SplitLoad, MergeDelay: c.config.MergeDelay})
 	l.recorder = recorder.New(term)
 
-	c.tasks.Go(l.generation.Run)
+	c.tasks.Go(func() { c.runStoreChecks(l) })
 	c.tasks.Go(l.oracle.RunLimitCommits)
 	c.tasks.Go(func() {
 		rpc.Repeat(ctx, membership.PollInterval, func() {
@@ -73,13 +72,13 @@ func (c *coordinator) startLeader(r *replica, termNumber uint64) *leader {
 			}
 		})
 	})
+	c.tasks.Go(l.balancer.Run)
+	c.tasks.Go(l.directory.RunDrainChecks)
+	c.tasks.Go(l.stores.RunOutageCommits)
 	c.tasks.Go(func() {
-		if l.rebuilder.Finish(l.oracle.Advance) == nil {
+		if c.finishRecovery(l) == nil {
 			c.tasks.Go(l.collector.Run)
-			c.tasks.Go(l.directory.RunDrainChecks)
-			c.tasks.Go(l.stores.RunOutageCommits)
-			c.tasks.Go(func() { l.recorder.Run(c.node.AdvertiseAddress, func() *pb.ClusterStatus { return c.buildStatus(l) }) })
-			l.balancer.Run()
+			l.recorder.Run(c.node.AdvertiseAddress, func() *pb.ClusterStatus { return c.buildStatus(l) })
 		}
 	})
 	c.tasks.Go(membership.NewReconfigurer(term, c.peers).Run)

@@ -11,23 +11,15 @@ import (
 func (c *coordinator) publishMetrics() {
 	c.node.Monitor.AddSource(c.readMetrics)
 	c.node.Monitor.SetReadinessCheck(c.checkServing)
-	c.node.PublishWaitMetrics(c.listRebuildWaits)
-	// A rebuild may need stores that are started only once the coordinators are ready.
+	c.node.PublishWaitMetrics(c.listReplicationWaits)
+	// A recovery may need stores that are started only once the coordinators are ready.
 	c.node.Monitor.AddWarnings(func() (warnings []string) {
-		for _, wait := range c.listRebuildWaits() {
+		for _, wait := range c.listReplicationWaits() {
 			warnings = append(warnings, wait.Describe())
 		}
 		return warnings
 	})
 	c.tasks.Go(c.publishDiskWarnings)
-}
-
-// listRebuildWaits returns none unless the coordinator leads.
-func (c *coordinator) listRebuildWaits() (waits []*pb.RecoveryWait) {
-	if l, err := c.getLeader(); err == nil {
-		waits, _ = l.rebuilder.ListWaits()
-	}
-	return waits
 }
 
 // readMetrics describes the cluster only on the leader, so that sums count it once.

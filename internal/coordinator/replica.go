@@ -9,11 +9,9 @@ import (
 	"github.com/cutwater/cutwater/internal/coordinator/membership"
 	"github.com/cutwater/cutwater/internal/coordinator/metadata"
 	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/proto/pb"
 )
-
-// stateFileName holds a pb.CoordinatorState followed by its CRC-32.
-const stateFileName = "STATE"
 
 // legacyAnnouncementCeiling is the timestamp ceiling of the command without effect that a leader of
 // release v0.4.0 proposes before a membership change. It is not a command of the oracle.
@@ -30,7 +28,7 @@ type replica struct {
 // loadState returns nil if the node has no state yet.
 func (c *coordinator) loadState() (*pb.CoordinatorState, error) {
 	state := &pb.CoordinatorState{}
-	err := c.node.ReadChecksummedFile(stateFileName, state.UnmarshalVT)
+	err := c.node.ReadChecksummedFile(node.StateFileName, state.UnmarshalVT)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -38,7 +36,7 @@ func (c *coordinator) loadState() (*pb.CoordinatorState, error) {
 }
 
 func (c *coordinator) saveState(state *pb.CoordinatorState) error {
-	return c.node.WriteChecksummedFile(stateFileName, pb.MustMarshal(state))
+	return c.node.WriteChecksummedFile(node.StateFileName, pb.MustMarshal(state))
 }
 
 func (c *coordinator) startReplica(state *pb.CoordinatorState) (err error) {

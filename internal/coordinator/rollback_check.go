@@ -47,8 +47,9 @@ func (c *coordinator) checkReportedPosition(term *leadership.Term, position *pb.
 		return nil
 	case term.Context.Err() == nil:
 		// After the term, a snapshot may have replaced the replica that term refers to.
-		c.node.FailWithLostWrites(fmt.Errorf("a store has seen the commit of entry %d in term %d, which the coordinators have forgotten; rebuild them with --rebuild-from and --accept-data-loss",
-			position.Index, position.Term))
+		c.node.FailWithLostWrites(fmt.Errorf(
+			"a store has seen the commit of entry %d in term %d, which the coordinators have forgotten; %s",
+			position.Index, position.Term, pb.RecoveryAdvice))
 	}
 	return leadership.ErrNotLeader
 }

@@ -34,9 +34,8 @@ func (s server) Identify(context.Context, *pb.Empty) (*pb.IdentifyResponse, erro
 	hasReplica := s.replica.Load() != nil
 	identity.IsReplicaStarting = !hasReplica && len(identity.FounderNodeIds) > 0
 	identity.IsTimelineProven = hasReplica && !s.node.RestartRecord.HasPossibleRollback()
-	identity.RebuildClusterId = s.config.RebuildClusterID
 	identity.StoreClusterId = s.getKnownStoreClusterID()
-	identity.PeerAddresses, identity.RebuildStoreCount = s.config.Peers, uint32(s.config.RebuildStoreCount)
+	identity.PeerAddresses = s.config.Peers
 	identity.ClusterVersion, identity.FailureDomain = s.node.GetClusterVersion(), s.config.FailureDomain
 	s.addHealth(identity)
 	identity.RecoveryWaits = slices.Concat(s.node.ListRecoveryWaits(), s.listStoreWaits())

@@ -14,7 +14,7 @@ import (
 // callWithCompleteStatus is callLeader for a decision that depends on which stores run.
 func (s server) callWithCompleteStatus(call func(*leader, *pb.ClusterStatus) error) (*pb.Empty, error) {
 	return s.callLeader(func(l *leader) error {
-		if l.term.IsNew() || l.term.State.IsRebuilding() {
+		if l.term.IsNew() {
 			return status.Error(codes.Unavailable, "the leader has not received the heartbeats of all running stores")
 		}
 		l.operatorMutex.Lock()

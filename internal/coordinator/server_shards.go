@@ -4,10 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
-	"github.com/cutwater/cutwater/internal/coordinator/metadata"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -42,8 +38,8 @@ func (s server) AllocateShardID(context.Context, *pb.Empty) (*pb.AllocateShardID
 		return nil, err
 	}
 	var shardID uint64
-	// An unfinished rebuild may allocate an ID that the former group has used.
-	if err := l.term.ProposeWithAttachment(&pb.CoordinatorCommand{AllocatesShardId: true, CompletesShardCommits: !l.term.State.IsRebuilding()}, &shardID); err != nil {
+	command := &pb.CoordinatorCommand{AllocatesShardId: true, CompletesShardCommits: true}
+	if err := l.term.ProposeWithAttachment(command, &shardID); err != nil {
 		return nil, err
 	}
 	return &pb.AllocateShardIDResponse{ShardId: shardID}, nil
@@ -55,8 +51,8 @@ func (s server) RegisterCommits(_ context.Context, request *pb.RegisterCommitsRe
 	if err != nil {
 		return nil, err
 	}
-	if request.IsLossAccepted || slices.ContainsFunc(request.Registrations, (*pb.CommitRegistration).IsWrite) {
-		err = l.proposeRegistrations(request)
+	if slices.ContainsFunc(request.Registrations, (*pb.CommitRegistration).IsWrite) {
+		err = l.term.Propose(&pb.CoordinatorCommand{Commits: request, CompletesShardCommits: true})
 	} else {
 		// A read waits for no fsync.
 		err = l.term.ConfirmLeadership()
@@ -67,42 +63,11 @@ func (s server) RegisterCommits(_ context.Context, request *pb.RegisterCommitsRe
 	return &pb.RegisterCommitsResponse{Commits: l.term.State.Registry.ListCommits(request)}, nil
 }
 
-func (l *leader) proposeRegistrations(request *pb.RegisterCommitsRequest) error {
-	admitted, err := l.rebuilder.OmitOutdatedRegistrations(request)
-	if err != nil {
-		return err
-	}
-	admitted = l.directory.OmitBarredRegistrations(admitted)
-	if request.IsLossAccepted {
-		if err := l.directory.ExcludeEarlierDirectories(); err != nil {
-			return err
-		}
-	}
-	if slices.ContainsFunc(admitted.Registrations, func(registration *pb.CommitRegistration) bool {
-		return l.term.State.Registry.IsPositionUnknown(registration.ShardId)
-	}) {
-		if err := l.directory.FenceDivergingStores(); err != nil {
-			return err
-		}
-	}
-	return l.term.Propose(&pb.CoordinatorCommand{Commits: admitted, CompletesShardCommits: true})
-}
-
 // RegisterShards implements pb.CoordinatorServer, and serves the stores' multiraft.MembershipSource.
 func (s server) RegisterShards(_ context.Context, request *pb.RegisteredShards) (*pb.RegisteredShards, error) {
 	l, err := s.getLeader()
 	if err != nil {
 		return nil, err
-	}
-	if err := l.rebuilder.CheckSurveyIsComplete(); err != nil {
-		return nil, err
-	}
-	if len(request.Shards) == 0 {
-		return request, nil
-	}
-	// A store that a rebuild has omitted runs until its next heartbeat, with the descriptors of another history.
-	if l.directory.IsSenderBarred(request.SenderNodeId) {
-		return nil, status.Errorf(codes.Unavailable, "store %s is fenced or has no record, so it may not register shards", metadata.FormatNodeID(request.SenderNodeId))
 	}
 	// Known descriptors are proposed too, so that a deposed leader cannot answer.
 	if err := l.term.Propose(&pb.CoordinatorCommand{RegisteredShards: request.Shards}); err != nil {

@@ -18,30 +18,6 @@ func (s server) AdmitMove(_ context.Context, request *pb.AdmitMoveRequest) (*pb.
 	return s.callLeader(func(l *leader) error { return l.directory.AdmitMove(request) })
 }
 
-// FenceStores implements pb.CoordinatorServer. It starts a history, which rejects all earlier tokens.
-func (s server) FenceStores(_ context.Context, request *pb.FenceStoresRequest) (*pb.FenceStoresResponse, error) {
-	l, err := s.getLeader()
-	if err != nil {
-		return nil, err
-	}
-	// A shard that is salvaged from an old copy would replace the current one.
-	if err := l.rebuilder.CheckSurveyIsComplete(); err != nil {
-		return nil, err
-	}
-	if err := l.directory.FenceStores(request.NodeIds); err != nil {
-		return nil, err
-	}
-	if !l.rebuilder.IsComplete() {
-		// The new shards report their fence, so the oracle and the history will start above it.
-		return &pb.FenceStoresResponse{Timestamp: l.rebuilder.GetTimestampFloor()}, nil
-	}
-	timestamp, err := l.oracle.Allocate(1)
-	if err != nil {
-		return nil, err
-	}
-	return &pb.FenceStoresResponse{Timestamp: timestamp}, l.term.Propose(&pb.CoordinatorCommand{HistoryStartTimestamp: timestamp})
-}
-
 // AssignStores implements pb.CoordinatorServer.
 func (s server) AssignStores(_ context.Context, request *pb.AssignmentRequest) (*pb.AssignmentResponse, error) {
 	l, err := s.getLeader()

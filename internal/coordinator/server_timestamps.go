@@ -31,7 +31,7 @@ func (s server) StartHistory(_ context.Context, request *pb.StartHistoryRequest)
 		if len(request.TimelineId) > 0 && !metadata.IsCurrentTimeline(l.term.State.GetTimelines(), request.TimelineId) {
 			return nil
 		}
-		return l.term.Propose(&pb.CoordinatorCommand{HistoryStartTimestamp: request.Timestamp, ImportedRestoreTimestamp: request.Timestamp})
+		return l.term.Propose(&pb.CoordinatorCommand{HistoryStartTimestamp: request.Timestamp})
 	})
 }
 

@@ -2,14 +2,12 @@ package coordinator
 
 import (
 	"context"
-	"maps"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/coordinator/directory"
 	"github.com/cutwater/cutwater/internal/coordinator/membership"
-	"github.com/cutwater/cutwater/internal/coordinator/metadata"
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -51,13 +49,11 @@ func (s server) GetStatus(context.Context, *pb.Empty) (*pb.ClusterStatus, error)
 func (c *coordinator) buildStatus(l *leader) *pb.ClusterStatus {
 	cluster := &pb.ClusterStatus{History: l.term.State.GetHistory(), Shards: l.stores.ListShardStatuses(nil, math.MaxInt), Workers: l.workers.ListWorkers(time.Now())}
 	l.collector.AddStatus(cluster)
-	cluster.ImportedRestoreTimestamp, cluster.IsRebuilding = l.term.State.GetImportedRestoreTimestamp(), l.term.State.IsRebuilding()
 	cluster.CoordinatorMembership, cluster.ReplicaCount = l.term.State.GetMembership(), uint32(c.config.ReplicaCount)
 	cluster.IsLeaderNew, cluster.TimestampDelayMs = l.term.IsNew(), l.oracle.GetTimestampDelay().Milliseconds()
 	cluster.LinkFaults = l.linkFaults.listFaults(time.Now())
 	cluster.Gateways, cluster.MaintenanceWindows = l.gateways.listReports(time.Now()), l.term.State.ListMaintenanceWindows(l.term.Clock())
 	stores, hasReplicas := l.term.State.GetDirectory().GetStores(), directory.CollectMemberNodeIDs(cluster.Shards)
-	cluster.Stores = listUnknownStores(stores, hasReplicas)
 	for _, store := range stores {
 		if store.IsLost && !hasReplicas[store.NodeId] {
 			continue
@@ -106,28 +102,13 @@ func (c *coordinator) listCoordinators(group *multiraft.Group, members *pb.Membe
 	return statuses
 }
 
-// listUnknownStores describes the members of shards that have not reported since a rebuild.
-// Placement counts them as dead.
-func listUnknownStores(stores []*pb.StoreRecord, hasReplicas map[uint64]bool) (statuses []*pb.StoreStatus) {
-	for _, nodeID := range slices.Sorted(maps.Keys(hasReplicas)) {
-		if metadata.FindStore(stores, nodeID) == nil {
-			statuses = append(statuses, &pb.StoreStatus{Store: &pb.StoreRecord{NodeId: nodeID, Name: metadata.FormatNodeID(nodeID)}, State: storeStateNames[placement.StoreDead]})
-		}
-	}
-	return statuses
-}
-
-// listStoreWaits returns those of a rebuild and of the stores' recent heartbeats, which only the leader has.
-// During the survey of a rebuild, the stores wait for that.
+// listStoreWaits returns those of a recovery and of the stores' recent heartbeats, which only the leader has.
 func (c *coordinator) listStoreWaits() (waits []*pb.RecoveryWait) {
 	l, err := c.getLeader()
 	if err != nil {
 		return nil
 	}
-	waits, isSurveying := l.rebuilder.ListWaits()
-	if isSurveying {
-		return waits
-	}
+	waits = c.listReplicationWaits()
 	for nodeID, last := range l.stores.CopyHeartbeats() {
 		if len(last.RecoveryWaits) > 0 && l.stores.HasRecentHeartbeat(nodeID) {
 			waits = append(waits, last.RecoveryWaits...)

@@ -15,8 +15,6 @@ import (
 	"github.com/cutwater/cutwater/internal/api"
 )
 
-const rollbackWarning = "the data directory was rolled back, so later commits are lost and a new history starts; run verify --repair, and ingest the recent input again"
-
 // Cluster is a running local cluster. Its methods are safe for concurrent use.
 type Cluster struct {
 	config      Config
@@ -58,22 +56,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 
 	cluster := &Cluster{config: config, directory: directory, ports: ports, credentials: credentials}
 	cluster.stopOnce = sync.OnceValue(cluster.stopNodes)
-	isRolledBack, err := directory.countRun(config.AcceptsDataLoss)
-	if err != nil {
-		return nil, errors.Join(err, cluster.Stop())
-	} else if isRolledBack {
-		config.Logger.Warn(rollbackWarning)
-	}
-	isRebuilding := isPresent(directory.getRebuildPath())
-	if err = cluster.startNodes(ctx, isRebuilding); errors.Is(err, errRolledBack) && !isRebuilding && config.AcceptsDataLoss {
-		config.Logger.Warn(rollbackWarning)
-		cluster.stopProcesses()
-		err = cluster.startNodes(ctx, true)
-	}
-	if err == nil {
-		directory.recordRun()
-		err = directory.finishRebuild()
-	}
+	err = cluster.startOrRecover(ctx)
 	if err == nil {
 		err = cluster.publishManifest()
 	}
@@ -83,19 +66,38 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	return cluster, nil
 }
 
+// startOrRecover is startNodes, after a recovery if the cluster needs one and Config.AcceptsDataLoss allows it.
+func (c *Cluster) startOrRecover(ctx context.Context) error {
+	isRolledBack, err := c.directory.readRunCounts()
+	if err != nil {
+		return err
+	}
+	if c.config.AcceptsDataLoss {
+		err = c.recoverCluster(ctx, isRolledBack)
+	} else if isRolledBack {
+		err = errRolledBack
+	}
+	if err == nil {
+		err = c.directory.writeJSON(runCountFileName, c.directory.run)
+	}
+	if err != nil {
+		return err
+	}
+	if err = c.startNodes(ctx); errors.Is(err, errRolledBack) && c.config.AcceptsDataLoss {
+		c.stopProcesses()
+		if err = c.recoverCluster(ctx, true); err == nil {
+			err = c.startNodes(ctx)
+		}
+	}
+	if err == nil {
+		c.directory.recordRun()
+	}
+	return err
+}
+
 // startNodes returns once the cluster serves. No node may be running, but some may be afterwards.
-func (c *Cluster) startNodes(ctx context.Context, isRebuilding bool) error {
-	if isRebuilding {
-		if err := c.includeRemovedStores(); err != nil {
-			return err
-		}
-	}
+func (c *Cluster) startNodes(ctx context.Context) error {
 	nodes := planNodes(&c.config)
-	if isRebuilding {
-		if err := c.directory.prepareRebuild(nodes, c.ListCoordinators()); err != nil {
-			return fmt.Errorf("prepare the rebuild of the coordinators: %w", err)
-		}
-	}
 	ctx, abortStart := context.WithCancelCause(ctx)
 	defer abortStart(nil)
 	c.nodes, c.abortStart = nodes, abortStart
@@ -104,11 +106,7 @@ func (c *Cluster) startNodes(ctx context.Context, isRebuilding bool) error {
 		supervised.stop, supervised.stopped = stop, make(chan struct{})
 		go c.superviseNode(nodeContext, supervised)
 	}
-	err := c.waitUntilServing(ctx)
-	if err != nil && isRebuilding {
-		return fmt.Errorf("%w\nThe logs of the coordinators and stores name what their rebuild waits for, and the command to run while up starts again", err)
-	}
-	return err
+	return c.waitUntilServing(ctx)
 }
 
 // prepareLayout completes and checks config, locks its ports, and records its layout in directory.

@@ -280,7 +280,7 @@ func TestClusterStartsAfterAllCoordinatorsLostWrites(t *testing.T) {
 				cluster = start(t, config)
 				addInlink(t, cluster.GetEndpoint(), testCase.nextPageNumber+run)
 				require.NoError(t, cluster.Stop())
-				require.DirExists(t, filepath.Join(config.DataDirectory, "former-coordinators", "coordinator-1"))
+				require.Len(t, listFormerDirectories(t, config), 1)
 			}
 		})
 	}

@@ -102,6 +102,10 @@ func openDataDirectory(ctx context.Context, path string) (*dataDirectory, error)
 		}
 		return nil, err
 	}
+	if err := directory.finishRecovery(); err != nil {
+		directory.unlock()
+		return nil, fmt.Errorf("finish an interrupted recovery: %w", err)
+	}
 	return directory, nil
 }
 

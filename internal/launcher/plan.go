@@ -60,6 +60,9 @@ func ListStatefulProcesses(config Config) (processes []Process) {
 	return processes
 }
 
+// formatName returns a Process.Name.
+func formatName(role Role, number int) string { return fmt.Sprintf("%s-%d", role, number) }
+
 // planNodes returns the nodes of config in start order, none of them started.
 func planNodes(config *Config) []*node {
 	coordinators := listCoordinatorAddresses(config)
@@ -68,7 +71,7 @@ func planNodes(config *Config) []*node {
 
 	var nodes []*node
 	addNode := func(role Role, index int, address string) {
-		name := fmt.Sprintf("%s-%d", role, index+1)
+		name := formatName(role, index+1)
 		process := Process{Name: name, Role: role, Address: address, LogFile: filepath.Join(config.DataDirectory, logDirectoryName, name+".log")}
 		if role == RoleCoordinator || role == RoleStore {
 			process.DataDirectory = filepath.Join(config.DataDirectory, name)

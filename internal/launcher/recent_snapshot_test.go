@@ -51,5 +51,5 @@ func TestClusterStartsOnSnapshotAfterWhichOnlyItsStoreWrote(t *testing.T) {
 
 	restarted := startCluster(t, config)
 	require.Equal(t, "20\n", runClientCommand(t, restarted.GetEndpoint(), "", "count", "https://target.example/"))
-	require.NoDirExists(t, filepath.Join(config.DataDirectory, "former-coordinators"))
+	require.Empty(t, listFormerDirectories(t, config))
 }

@@ -33,7 +33,7 @@ type runCount struct {
 // takes the node ID of a store, so that its copies get the same. A new one gets a random ID.
 func (d *dataDirectory) chooseID() uint64 {
 	// The first store is the only one that every layout has.
-	if identity, err := storednode.ReadIdentity(filepath.Join(d.path, fmt.Sprintf("%s-1", RoleStore))); err == nil {
+	if identity, err := storednode.ReadIdentity(filepath.Join(d.path, formatName(RoleStore, 1))); err == nil {
 		return identity.NodeId
 	}
 	return nonce.New()
@@ -52,37 +52,26 @@ func readRunCount(path string, defaultID uint64) (runCount, error) {
 	return stored, nil
 }
 
-// countRun reports whether the directory has missed a run at its path since this machine booted.
-// It then marks the directory for a rebuild or, without acceptsDataLoss, fails and changes nothing.
-// Like a restart record, the count in memory is optional.
-func (d *dataDirectory) countRun(acceptsDataLoss bool) (isRolledBack bool, err error) {
+// readRunCounts sets d.run, and reports whether the directory has missed a run at its path since this
+// machine booted. Like a restart record, the count in memory is optional.
+func (d *dataDirectory) readRunCounts() (isRolledBack bool, err error) {
 	stored, err := readRunCount(filepath.Join(d.path, runCountFileName), d.chooseID())
 	absolutePath, pathErr := filepath.Abs(d.path)
 	if err := errors.Join(err, pathErr); err != nil {
 		return false, err
 	}
 	recordDirectory, recordErr := restart.PrepareDirectory(stored.DirectoryID^xxh3.HashString(absolutePath), d.path)
-	recordPath := filepath.Join(recordDirectory, runCountFileName)
 	if recordErr == nil {
-		recorded, err := readRunCount(recordPath, stored.DirectoryID)
-		if isRolledBack = err == nil && recorded.Count > stored.Count; isRolledBack {
-			if !acceptsDataLoss {
-				return true, errRolledBack
-			}
-			if err := os.MkdirAll(d.getRebuildPath(), 0o700); err != nil {
-				return false, err
-			}
-			stored.Count = recorded.Count
+		d.runRecordPath = filepath.Join(recordDirectory, runCountFileName)
+		if recorded, err := readRunCount(d.runRecordPath, stored.DirectoryID); err == nil && recorded.Count > stored.Count {
+			isRolledBack, stored.Count = true, recorded.Count
 		}
 	}
-	stored.Count++
-	if recordErr == nil {
-		d.run, d.runRecordPath = stored, recordPath
-	}
-	return isRolledBack, d.writeJSON(runCountFileName, stored)
+	d.run = runCount{DirectoryID: stored.DirectoryID, Count: stored.Count + 1}
+	return isRolledBack, nil
 }
 
-// recordRun writes the count of countRun to memory, once the cluster serves. A run that the nodes
+// recordRun writes the count of readRunCounts to memory, once the cluster serves. A run that the nodes
 // refuse must not make the current directory look like an old copy.
 func (d *dataDirectory) recordRun() {
 	if content, err := json.Marshal(d.run); err == nil && d.runRecordPath != "" {

@@ -1,8 +1,6 @@
 package launcher_test
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"os"
 	"os/exec"
@@ -10,49 +8,39 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/launcher"
-	"github.com/cutwater/cutwater/internal/node"
 )
 
 func TestClusterStartsNewHistoryOnCopyOfEarlierRun(t *testing.T) {
-	requireRebuildOnCopy(t, func(launcher.Config) {})
+	requireRecoveryOfCopy(t, func(launcher.Config) {})
 }
 
 func TestClusterStartsNewHistoryOnCopyOfEarlierRelease(t *testing.T) {
-	requireRebuildOnCopy(t, func(config launcher.Config) {
+	requireRecoveryOfCopy(t, func(config launcher.Config) {
 		require.NoError(t, os.Remove(filepath.Join(config.DataDirectory, "runs.json")))
 	})
 }
 
-// The stores remember the foreign cluster, so a rebuild must be told which one to take over.
 func TestClusterStartsOnCopyAfterForeignStoreHasCalled(t *testing.T) {
 	foreign := newConfig(t, launcher.Config{StoreCount: 1, WorkerCount: 1})
 	foreignCluster := startCluster(t, foreign)
 	foreignStore := findProcess(foreignCluster.ListProcesses(), "store-1")
 	require.NoError(t, foreignCluster.Stop())
-	identity, err := node.ReadIdentity(foreignStore.DataDirectory)
-	require.NoError(t, err)
-	requireRebuildOnCopy(t, func(config launcher.Config) {
+	requireRecoveryOfCopy(t, func(config launcher.Config) {
 		cluster := startCluster(t, config)
 		output, _ := exec.CommandContext(t.Context(), os.Args[0], "store", "--name=foreign", "--listen="+foreignStore.Address,
 			"--coordinators="+strings.Join(cluster.ListCoordinators(), ","), "--data-dir="+foreignStore.DataDirectory).CombinedOutput()
 		require.Contains(t, string(output), "belongs to cluster")
-		require.Eventually(t, func() bool {
-			barriers, _ := os.ReadFile(filepath.Join(config.DataDirectory, "store-1", "BARRIERS"))
-			return bytes.Contains(barriers, binary.LittleEndian.AppendUint64(nil, identity.ClusterId))
-		}, 20*time.Second, 50*time.Millisecond)
 		require.NoError(t, cluster.Stop())
 	})
 }
 
-// requireRebuildOnCopy calls prepareDirectory after the first run, before it copies the directory.
-func requireRebuildOnCopy(t *testing.T, prepareDirectory func(launcher.Config)) {
+// requireRecoveryOfCopy calls prepareDirectory after the first run, before it copies the directory.
+func requireRecoveryOfCopy(t *testing.T, prepareDirectory func(launcher.Config)) {
 	config, copyDirectory := newConfig(t, launcher.Config{StoreCount: 1, WorkerCount: 1}), filepath.Join(t.TempDir(), "copy")
-	formerPath := filepath.Join(config.DataDirectory, "former-coordinators")
 	require.NoError(t, startCluster(t, config).Stop())
 	prepareDirectory(config)
 	ballastPaths, err := filepath.Glob(filepath.Join(config.DataDirectory, "*", "BALLAST"))
@@ -62,12 +50,12 @@ func requireRebuildOnCopy(t *testing.T, prepareDirectory func(launcher.Config)) 
 	}
 	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(config.DataDirectory)))
 	require.NoError(t, startCluster(t, config).Stop())
-	require.NoDirExists(t, formerPath, "an ordinary restart")
+	require.Empty(t, listFormerDirectories(t, config), "an ordinary restart")
 
 	require.NoError(t, os.RemoveAll(config.DataDirectory))
 	require.NoError(t, os.Rename(copyDirectory, config.DataDirectory))
 	require.NoError(t, startRolledBackCluster(t, config).Stop())
-	require.DirExists(t, formerPath)
+	require.Len(t, listFormerDirectories(t, config), 1)
 }
 
 // startRolledBackCluster requires that each start is refused until it accepts the loss.
@@ -103,4 +91,11 @@ func requireRefusedStart(t *testing.T, config launcher.Config) {
 		require.NoError(t, cluster.Stop())
 	}
 	require.ErrorContains(t, err, "pass --accept-data-loss")
+}
+
+// listFormerDirectories returns one path for each recovery.
+func listFormerDirectories(t *testing.T, config launcher.Config) []string {
+	paths, err := filepath.Glob(filepath.Join(config.DataDirectory, "before-recovery-*", "store-1", "IDENTITY"))
+	require.NoError(t, err)
+	return paths
 }

@@ -128,7 +128,7 @@ func (c *Cluster) runProcess(ctx context.Context, supervised *node) error {
 	err = fmt.Errorf("%s: %s", command.ProcessState, readFailureLine(logFile))
 	if exitCode == usageExitCode {
 		c.abortStart(fmt.Errorf("%s: %w (log: %s)", supervised.process.Name, err, logFile.Name()))
-	} else if isRollback(supervised, err) {
+	} else if c.needsRecovery(supervised, err) {
 		c.abortStart(fmt.Errorf("%w: %s: %w", errRolledBack, supervised.process.Name, err))
 	}
 	return err

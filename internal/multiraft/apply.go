@@ -59,6 +59,26 @@ type Entry struct {
 	Result error
 }
 
+// Decode fills e from source, which is applied under membership. It returns Raft's change, or nil for a command.
+func (e *Entry) Decode(source *raftpb.Entry, membership *pb.Membership) (raftpb.ConfChangeI, error) {
+	identity := replica.GetEntryChecksum(source)
+	e.Position, e.Checksum = identity.Position, identity.Checksum
+	if source.GetType() == raftpb.EntryNormal {
+		if e.Command = source.Data; len(source.Data) == 0 {
+			// Raft empties a membership change while another one is pending.
+			e.Result = ErrRejected
+		}
+		return nil, nil
+	}
+	change, next, err := replica.DecodeMembershipChange(source)
+	if next.GetVersion() == membership.Version+1 {
+		e.Membership = next
+	} else {
+		e.Result = ErrRejected
+	}
+	return change, err
+}
+
 func failProposals(proposals []*replica.Proposal) {
 	for _, proposal := range proposals {
 		proposal.Done(ErrNotLeader)
@@ -110,28 +130,16 @@ func (g *Group) runApplyTask(task *replica.ApplyTask, membership *pb.Membership)
 	appliedCount := 0
 	for index, source := range committed {
 		entry := &entries[index]
-		identity := replica.GetEntryChecksum(source)
-		entry.Position, entry.Checksum = identity.Position, identity.Checksum
+		change, err := entry.Decode(source, membership)
+		if err != nil {
+			return nil, err
+		}
 		entry.IsFirstApplication = entry.Position.Index >= task.FirstNewIndex
 		if index >= firstProposed {
 			entry.Attachment = task.Proposals[index-firstProposed].Attachment
 		}
-		if source.GetType() == raftpb.EntryNormal {
-			entry.Command = source.Data
-			if len(source.Data) == 0 {
-				// Raft empties a membership change while another one is pending.
-				entry.Result = ErrRejected
-			}
+		if change == nil {
 			continue
-		}
-		change, next, err := replica.DecodeMembershipChange(source)
-		if err != nil {
-			return nil, err
-		}
-		if next.Version == membership.Version+1 {
-			entry.Membership = next
-		} else {
-			entry.Result = ErrRejected
 		}
 		// The owner may announce the change, so its commit index must be written first. Without
 		// a registry, only the logs have the membership after a power loss, so it must be synced too.
@@ -144,6 +152,7 @@ func (g *Group) runApplyTask(task *replica.ApplyTask, membership *pb.Membership)
 		followsCommand := containsCommand(committed[appliedCount:index])
 		appliedCount = index + 1
 		if entry.Result == nil {
+			next := entry.Membership
 			membership = next
 			g.enqueueEvent(func() { g.replica.ApplyMembership(change, next, followsCommand) })
 		}

@@ -5,17 +5,6 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// CommitLog has the whole log applied, without a quorum. Any of its entries may have been
-// committed with the vote of a lost replica. The group must never regain a quorum.
-func (g *Group) CommitLog() (err error) {
-	g.host.runOnEventLoop(func() {
-		if err = ErrStopped; !g.isStopped {
-			err = g.replica.CommitLog()
-		}
-	})
-	return err
-}
-
 // CommitPosition has the log applied through a position that a snapshot shows to be
 // committed. It has no effect unless the log has that entry.
 func (g *Group) CommitPosition(position raftlog.Position) {

@@ -54,13 +54,3 @@ func (h *Host) CheckRegistry() error {
 	}
 	return nil
 }
-
-// RenewCommitRegistrations has each leader register its last commit, for a CommitRegistry that has
-// lost its records. It skips a leader whose registration is in flight, and does not wait.
-func (h *Host) RenewCommitRegistrations() {
-	h.events.Push(func() {
-		for _, g := range h.groups {
-			g.replica.RenewRegistration()
-		}
-	})
-}

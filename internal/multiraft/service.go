@@ -18,15 +18,13 @@ type Service struct {
 	// OnAnswer, if not nil, gets the address of each peer that confirms the receipt of a
 	// batch. The connection that carried the batch has no responses.
 	OnAnswer func(address string)
-	// IsFenced, if not nil, reports a node whose messages and snapshots are refused. It must not block.
-	IsFenced func(nodeID uint64) bool
 	host     atomic.Pointer[Host]
 }
 
 // Attach starts passing traffic to host.
 func (s *Service) Attach(host *Host) { s.host.Store(host) }
 
-func (s *Service) getHost(clusterID, nodeID, fromNodeID uint64) (*Host, error) {
+func (s *Service) getHost(clusterID, nodeID uint64) (*Host, error) {
 	host := s.host.Load()
 	if host == nil {
 		return nil, status.Error(codes.Unavailable, "node is starting")
@@ -34,9 +32,6 @@ func (s *Service) getHost(clusterID, nodeID, fromNodeID uint64) (*Host, error) {
 	if clusterID != host.config.ClusterID || nodeID != host.config.NodeID {
 		return nil, status.Errorf(codes.FailedPrecondition, "message for node %x of cluster %x reached node %x of cluster %x",
 			nodeID, clusterID, host.config.NodeID, host.config.ClusterID)
-	}
-	if s.IsFenced != nil && s.IsFenced(fromNodeID) {
-		return nil, status.Errorf(codes.FailedPrecondition, "node %x is fenced", fromNodeID)
 	}
 	return host, nil
 }
@@ -51,7 +46,7 @@ func (s *Service) Deliver(stream grpc.ClientStreamingServer[pb.RaftBatch, pb.Raf
 			}
 			return err
 		}
-		host, err := s.getHost(batch.ClusterId, batch.ToNodeId, batch.FromNodeId)
+		host, err := s.getHost(batch.ClusterId, batch.ToNodeId)
 		if err != nil {
 			return err
 		}

@@ -214,7 +214,7 @@ func (s *Service) TransferSnapshot(stream grpc.BidiStreamingServer[pb.SnapshotCh
 		return err
 	}
 	header := chunk.GetHeader()
-	host, err := s.getHost(header.GetClusterId(), header.GetToNodeId(), header.GetFromNodeId())
+	host, err := s.getHost(header.GetClusterId(), header.GetToNodeId())
 	if err != nil || !host.needsSnapshot(header) {
 		return err
 	}

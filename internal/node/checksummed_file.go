@@ -1,9 +1,19 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"slices"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// The package comment describes these files.
+const (
+	StateFileName    = "STATE"
+	BarriersFileName = "BARRIERS"
 )
 
 func appendChecksum(data []byte) []byte {
@@ -28,4 +38,14 @@ func (n *Node) ReadChecksummedFile(name string, decode func([]byte) error) error
 		return fmt.Errorf("%s is corrupt: its checksum does not match", n.GetPath(name))
 	}
 	return decode(encoded)
+}
+
+// ReadBarriers returns those of a store, which are empty if it has no file.
+func (n *Node) ReadBarriers() (*pb.Barriers, error) {
+	barriers := &pb.Barriers{}
+	err := n.ReadChecksummedFile(BarriersFileName, barriers.UnmarshalVT)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return barriers, nil
 }

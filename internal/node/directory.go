@@ -40,9 +40,12 @@ func (n *Node) openDirectory(role string) (io.Closer, error) {
 	if err := n.readIdentity(role); err != nil {
 		return nil, err
 	}
-	directoryLock, err := n.FS.Lock(n.GetPath(lockFileName))
+	if err := n.refuseAcceptedLoss(); err != nil {
+		return nil, err
+	}
+	directoryLock, err := n.lockDirectory()
 	if err != nil {
-		return nil, fmt.Errorf("data directory %s is in use by another process: %w", n.DataDirectory, err)
+		return nil, err
 	}
 	if err = n.readIdentity(role); err == nil && n.identity.Load() == nil {
 		identity := &pb.NodeIdentity{FormatVersion: migration.MinClusterVersion, Role: role, NodeId: nonce.New()}
@@ -54,18 +57,35 @@ func (n *Node) openDirectory(role string) (io.Closer, error) {
 	return directoryLock, nil
 }
 
+func (n *Node) lockDirectory() (io.Closer, error) {
+	directoryLock, err := n.FS.Lock(n.GetPath(lockFileName))
+	if err != nil {
+		return nil, fmt.Errorf("data directory %s is in use by another process: %w", n.DataDirectory, err)
+	}
+	return directoryLock, nil
+}
+
+// checkIsEmpty ignores the files that precede a complete identity file.
+func (n *Node) checkIsEmpty() error {
+	names, err := n.FS.List(n.DataDirectory)
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return name == lockFileName || name == "lost+found" ||
+			name == identityFileName+temporarySuffix || name == pendingIdentityFileName+temporarySuffix
+	})
+	if slices.Contains(names, pendingIdentityFileName) {
+		return fmt.Errorf("data directory %s is incomplete; run cutwater recover apply again", n.DataDirectory)
+	} else if len(names) > 0 {
+		return fmt.Errorf("data directory %s holds %q but no %s file; use an empty directory",
+			n.DataDirectory, names[0], identityFileName)
+	}
+	return err
+}
+
 // readIdentity leaves n.identity nil if the directory is empty.
 func (n *Node) readIdentity(role string) error {
 	data, err := n.ReadFile(identityFileName)
 	if errors.Is(err, fs.ErrNotExist) {
-		names, err := n.FS.List(n.DataDirectory)
-		names = slices.DeleteFunc(names, func(name string) bool {
-			return name == lockFileName || name == identityFileName+temporarySuffix || name == "lost+found"
-		})
-		if len(names) > 0 {
-			return fmt.Errorf("data directory %s holds %q but no %s file; use an empty directory", n.DataDirectory, names[0], identityFileName)
-		}
-		return err
+		return n.checkIsEmpty()
 	} else if err != nil {
 		return err
 	}
@@ -77,7 +97,6 @@ func (n *Node) readIdentity(role string) error {
 		return fmt.Errorf("data directory %s belongs to a %s, not a %s", n.DataDirectory, identity.Role, role)
 	}
 	n.identity.Store(identity)
-	n.generation.Store(identity.Generation)
 	return nil
 }
 
@@ -123,16 +142,30 @@ func ReadIdentity(dataDirectory string) (*pb.NodeIdentity, error) {
 	return decodeIdentity(dataDirectory, data)
 }
 
+// MayBeCoordinatorOf reports whether dataDirectory has the state of a coordinator whose stores may have
+// clusterID. The state file of a rebuilt group need not name that yet. It writes nothing.
+func MayBeCoordinatorOf(dataDirectory string, clusterID uint64) bool {
+	identity, _ := ReadIdentity(dataDirectory)
+	n, state := &Node{Config: Config{FS: vfs.Default, DataDirectory: dataDirectory}}, &pb.CoordinatorState{}
+	return n.ReadChecksummedFile(StateFileName, state.UnmarshalVT) == nil &&
+		(state.Rebuild != nil || identity.GetClusterId() == clusterID)
+}
+
 func computeIdentityChecksum(identity *pb.NodeIdentity) uint32 {
 	identity = identity.CloneVT()
 	identity.Checksum = nil
 	return crc32.ChecksumIEEE(pb.MustMarshal(identity))
 }
 
+// encodeIdentity sets the checksum of identity, and returns the content of its file.
+func encodeIdentity(identity *pb.NodeIdentity) []byte {
+	identity.Checksum = new(computeIdentityChecksum(identity))
+	return []byte(protojson.Format(identity) + "\n")
+}
+
 // writeIdentity publishes identity once it is durable.
 func (n *Node) writeIdentity(identity *pb.NodeIdentity) error {
-	identity.Checksum = new(computeIdentityChecksum(identity))
-	if err := n.WriteFile(identityFileName, []byte(protojson.Format(identity)+"\n")); err != nil {
+	if err := n.WriteFile(identityFileName, encodeIdentity(identity)); err != nil {
 		return err
 	}
 	n.identity.Store(identity)
@@ -151,28 +184,26 @@ func (n *Node) updateIdentity(update func(*pb.NodeIdentity)) error {
 // GetClusterID returns the node's cluster, or zero if it has not joined one.
 func (n *Node) GetClusterID() uint64 { return n.identity.Load().ClusterId }
 
-// JoinCluster durably binds the data directory to a cluster, unless it is bound
-// to one already.
-func (n *Node) JoinCluster(clusterID uint64) error {
+// JoinCluster durably binds the data directory to a cluster, unless it is bound to one already.
+// generation is that of pb.NodeIdentity.
+func (n *Node) JoinCluster(clusterID, generation uint64) error {
 	if n.GetClusterID() == clusterID {
 		return nil
 	}
 	if n.GetClusterID() != 0 {
 		return fmt.Errorf("data directory %s belongs to cluster %x, but the coordinators serve cluster %x", n.DataDirectory, n.GetClusterID(), clusterID)
 	}
-	return n.updateIdentity(func(identity *pb.NodeIdentity) { identity.ClusterId = clusterID })
+	return n.updateIdentity(func(identity *pb.NodeIdentity) {
+		identity.ClusterId, identity.Generation = clusterID, generation
+	})
 }
 
-// GetGeneration returns that of the newest coordinator group that a store has followed.
-func (n *Node) GetGeneration() uint64 { return n.generation.Load() }
+// GetGeneration returns that of the coordinators that a store follows. Only v0.5.0 and earlier have raised it.
+func (n *Node) GetGeneration() uint64 { return n.identity.Load().Generation }
 
-// RaiseGeneration stores generation, if it is greater.
-func (n *Node) RaiseGeneration(generation uint64) error {
-	if generation <= n.GetGeneration() {
-		return nil
-	}
-	n.generation.Store(generation)
-	return n.updateIdentity(func(identity *pb.NodeIdentity) { identity.Generation = generation })
+func (n *Node) hasFile(name string) bool {
+	_, err := n.FS.Stat(n.GetPath(name))
+	return err == nil
 }
 
 // ReadFile returns the content of a file in the data directory.

@@ -80,7 +80,7 @@ func TestDirectoryStaysBoundToItsFirstCluster(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	joinCluster := func(clusterID uint64) error {
-		return runNode(t, directory, "store", func(n *node.Node) error { return n.JoinCluster(clusterID) })
+		return runNode(t, directory, "store", func(n *node.Node) error { return n.JoinCluster(clusterID, 0) })
 	}
 	require.NoError(t, joinCluster(1))
 	require.ErrorContains(t, joinCluster(2), "belongs to cluster 1")
@@ -118,7 +118,7 @@ func TestFlippedBitInIdentityChangesNoValue(t *testing.T) {
 	}
 	var content []byte
 	expected, err := readIdentity(disk, func(n *node.Node) (err error) {
-		require.NoError(t, errors.Join(n.JoinCluster(12345), n.RaiseGeneration(678)))
+		require.NoError(t, n.JoinCluster(12345, 678))
 		content, err = n.ReadFile("IDENTITY")
 		return err
 	})

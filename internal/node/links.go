@@ -8,8 +8,3 @@ func (n *Node) AttachLinks(links *tunnel.Table) {
 	n.DialOptions, n.raftService.OnAnswer, n.checkConnection = links.GetDialOptions(), links.RecordAnswer, links.CheckConnection
 	links.RegisterForwarder(n.Server, n.AdvertiseAddress)
 }
-
-// RefuseFencedPeers rejects the Raft traffic of each node for which isFenced holds. It must precede AttachHost.
-func (n *Node) RefuseFencedPeers(isFenced func(nodeID uint64) bool) {
-	n.raftService.IsFenced = isFenced
-}

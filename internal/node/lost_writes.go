@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -18,11 +16,11 @@ import (
 
 // The restart record, a tail mark or the coordinators can show that a log lacks synced writes. That
 // evidence moves to a file of the data directory, and so outlives restarts and reboots, until
-// every replica has caught up from its peers or an operator accepts the loss.
+// every replica has caught up from its peers.
 
 const (
 	lostWritesFileName = "LOST_WRITES"
-	// acceptedLossFileName is the name that an operator gives that file to accept the loss.
+	// acceptedLossFileName is the name with which v0.5.0 and earlier let an operator accept the loss.
 	acceptedLossFileName = lostWritesFileName + ".accepted"
 )
 
@@ -135,35 +133,15 @@ func (n *Node) CheckLostWrites() error {
 	if loss == nil {
 		return nil
 	}
-	remedy := "rebuild the coordinators with --rebuild-from and --accept-data-loss"
-	if n.identity.Load().Role == "store" {
-		remedy = fmt.Sprintf("restore a backup or, to go on without those commits in a new history, rename %s to %s and start the store again",
-			n.GetPath(lostWritesFileName), acceptedLossFileName)
-	}
-	return fmt.Errorf("%s %s; put the current data directory back if it exists; otherwise %s", loss.Path, LostWritesMessage, remedy)
+	return fmt.Errorf("%s %s; put the current data directory back if it exists; otherwise restore a backup or, to go "+
+		"on without those writes, %s", loss.Path, LostWritesMessage, pb.RecoveryAdvice)
 }
 
-// AcceptLoss does for the stopped store in dataDirectory what an operator does by renaming its
-// evidence. It leaves the directory as it is unless the store has joined a cluster.
-func AcceptLoss(dataDirectory string) (hasJoined bool, err error) {
-	if _, err := os.Stat(filepath.Join(dataDirectory, logDirectoryName)); errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+// refuseAcceptedLoss fails if an operator has accepted a loss as for v0.5.0, which has not finished that.
+func (n *Node) refuseAcceptedLoss() error {
+	if !n.hasFile(acceptedLossFileName) {
+		return nil
 	}
-	return true, os.WriteFile(filepath.Join(dataDirectory, acceptedLossFileName), nil, 0o600)
-}
-
-// HasAcceptedLoss reports whether an operator has accepted a loss of writes.
-func (n *Node) HasAcceptedLoss() (bool, error) {
-	_, err := n.FS.Stat(n.GetPath(acceptedLossFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	return err == nil, err
-}
-
-// FinishAcceptedLoss deletes the acceptance and the evidence. It must follow the start of a new
-// history, and precede the recovery of every replica.
-func (n *Node) FinishAcceptedLoss() error {
-	n.Logger.Warn("a loss of commits was accepted, and a new history has started; run verify --repair, and ingest the recent input again")
-	return errors.Join(n.discardLostWrites(), n.removeFile(acceptedLossFileName))
+	return fmt.Errorf("%s no longer accepts a loss; rename it to %s to start the store or, to go on without the lost "+
+		"commits, %s", n.GetPath(acceptedLossFileName), lostWritesFileName, pb.RecoveryAdvice)
 }

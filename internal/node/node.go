@@ -94,7 +94,6 @@ type Node struct {
 	raftService     multiraft.Service
 	cancel          context.CancelCauseFunc
 	transferLeaders atomic.Pointer[func(context.Context)]
-	generation      atomic.Uint64
 	recoveryWaits   atomic.Pointer[[]*pb.RecoveryWait]
 	isStopping      atomic.Bool
 	// lostWrites is nil unless a log is known or suspected to lack synced writes.

@@ -46,21 +46,6 @@ func (n *Node) openRestartRecord(config Config) *restart.Record {
 	return cmp.Or(record, &restart.Record{})
 }
 
-// HasRaftLog reports whether a run on this directory has opened the Raft log.
-func (n *Node) HasRaftLog() bool {
-	_, err := n.FS.Stat(n.GetPath(logDirectoryName))
-	return err == nil
-}
-
-// ReadRaftLogEnd returns the result of raftlog.ReadEnd, or zero if the Raft log is missing or unreadable.
-func (n *Node) ReadRaftLogEnd() uint64 {
-	end, err := raftlog.ReadEnd(n.FS, n.GetPath(logDirectoryName))
-	if err != nil {
-		n.Logger.Debug("the end of the Raft log is unknown", "error", err)
-	}
-	return end
-}
-
 // OpenLog opens a log in the data directory, whose tail RestartRecord then tracks.
 func (n *Node) OpenLog(kind restart.LogKind, path string) (*raftlog.Log, error) {
 	recordTail, isChecked := n.RestartRecord.TrackLog(kind), false

@@ -12,11 +12,8 @@ func (s *store) activateClusterVersion(pass leader.MaintenancePass) {
 	for _, l := range pass.Leaders {
 		if pass.IsFull && migration.ResolveClusterVersion(l.Replica.GetState().ClusterVersion) < version {
 			l.StartJob(leader.JobActivateVersion, func() {
-				// Coordinators allocate no timestamp during a rebuild, in which a new epoch of an old
-				// copy would hide the split that it lacks. The next pass repeats after a failure.
-				if _, err := s.router.AllocateTimestamp(l.Context); err == nil {
-					_ = l.Propose(&pb.Command{Effect: &pb.Command_ClusterVersion{ClusterVersion: version}})
-				}
+				// The next pass repeats after a failure.
+				_ = l.Propose(&pb.Command{Effect: &pb.Command_ClusterVersion{ClusterVersion: version}})
 			})
 		}
 	}

@@ -18,16 +18,5 @@ func (s *store) callCommitRegistry(request *pb.RegisterCommitsRequest) ([]*pb.Sh
 
 // registerCommits is a multiraft.CommitRegistry.
 func (s *store) registerCommits(registrations []*pb.CommitRegistration) ([]*pb.ShardCommit, error) {
-	for _, registration := range registrations {
-		if registration.IsWrite() {
-			registration.SenderNodeId, registration.SenderGeneration = s.node.GetID(), s.node.GetGeneration()
-		}
-	}
 	return s.callCommitRegistry(&pb.RegisterCommitsRequest{Registrations: registrations})
-}
-
-// abandonHeldCommits lets shards elect leaders without the entries that this store has acknowledged.
-func (s *store) abandonHeldCommits() error {
-	_, err := s.callCommitRegistry(&pb.RegisterCommitsRequest{HolderNodeId: s.node.GetID(), IsLossAccepted: true})
-	return err
 }

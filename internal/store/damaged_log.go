@@ -1,9 +1,7 @@
 package store
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -19,27 +17,7 @@ import (
 
 // openRaftLog replaces a damaged log, unless that may hold a needed copy of a commit.
 func (h *heartbeater) openRaftLog() error {
-	return h.node.OpenOrReplaceRaftLog(func() error {
-		if refusal := h.repeatDuring(h.checkQuorumsWithoutStore); refusal != nil {
-			return cmp.Or(h.checkRebuildIsComplete(), refusal)
-		}
-		return nil
-	})
-}
-
-// checkRebuildIsComplete fails during a rebuild of the coordinators. No shard commits until that has
-// surveyed this store's log, so another start cannot pass checkQuorumsWithoutStore.
-func (h *heartbeater) checkRebuildIsComplete() error {
-	if !isRebuildUnfinished(h.barriers.lastResponse.Load()) {
-		return nil
-	}
-	return fmt.Errorf("the coordinators are rebuilding their state, and wait for this log; start all other stores, leave this one stopped, "+
-		"omit it from --rebuild-store-count, and run: cutwater declare-lost %016x; after the rebuild, start it with an empty data directory", h.node.GetID())
-}
-
-// isRebuildUnfinished accepts a nil response. That of a finished group lacks a limit until the first is committed.
-func isRebuildUnfinished(response *pb.HeartbeatResponse) bool {
-	return response.GetGeneration() != 0 && response.TimestampLimit == 0 && response.LastOracleTimestamp == 0
+	return h.node.OpenOrReplaceRaftLog(func() error { return h.repeatDuring(h.checkQuorumsWithoutStore) })
 }
 
 // checkQuorumsWithoutStore has each shard that may count on this store commit an entry. No replica of the
@@ -53,8 +31,8 @@ func (s *store) checkQuorumsWithoutStore() error {
 	}
 	// The shard map may lack the move that made this store a member.
 	held, err := s.router.RegisterCommits(ctx, &pb.RegisterCommitsRequest{HolderNodeId: s.node.GetID()})
-	if isAccepted, readError := s.node.HasAcceptedLoss(); err != nil || readError != nil || isAccepted {
-		return cmp.Or(err, readError, errors.New("the store has accepted a loss"))
+	if err != nil {
+		return err
 	}
 	for _, shard := range fillGaps(shards, &pb.ShardDescriptor{End: rowcodec.MaxRow}) {
 		isHeld := slices.ContainsFunc(held.Commits, func(commit *pb.ShardCommit) bool { return commit.ShardId == shard.Id })

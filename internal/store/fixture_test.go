@@ -90,7 +90,7 @@ func (f *fixture) startStore() {
 			if err := s.replicas.Open(s.host); err != nil {
 				return err
 			}
-			s.replicas.WaitForReplay()
+			assert.Eventually(f.t, s.replicas.HasReplayed, time.Minute, time.Millisecond)
 			started <- s
 			<-ctx.Done()
 			s.replicas.StopGroups()

@@ -75,13 +75,12 @@ func (h *heartbeater) run() {
 		h.trackLimitRequest(response)
 		h.applySlowStores(response)
 		h.replaceSilentLeaders(response)
-		h.refillCommitRegistry(response)
 		if response.FirstShard != nil {
 			h.replicas.CreateFirstReplica(response.FirstShard)
 		}
 		for r := range h.getLeaderlessSince() {
 			for _, current := range response.CurrentShards {
-				h.replicas.DestroyIfStale(r, current, func() bool { return !h.isAcceptingLoss() && h.mayDropRows(r) })
+				h.replicas.DestroyIfStale(r, current, func() bool { return h.mayDropRows(r) })
 				if current.Id == r.ID.Group && current.Membership.Version > r.GetShard().Membership.Version {
 					r.Group.CommitMembership(current.Membership)
 				}
@@ -125,14 +124,6 @@ func (h *heartbeater) repeatDuring(step func() error) error {
 	}
 }
 
-// refillCommitRegistry fills the registry of an unfinished rebuild, whose responses have no
-// timestamp limit.
-func (h *heartbeater) refillCommitRegistry(response *pb.HeartbeatResponse) {
-	if response.TimestampLimit == 0 {
-		h.host.RenewCommitRegistrations()
-	}
-}
-
 // exchange sends one heartbeat, and waits for as long as the coordinator is down.
 func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 	barriers, err := h.reportBarriers()
@@ -154,17 +145,7 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		Disk:             h.admission.GetDiskStatus(),
 		Barriers:         barriers,
 		FormerSlowCause:  h.slow.getFormerCause(h.coordinatorTerm),
-		ClusterVersion:   h.node.GetClusterVersion(),
-		HasLostWrites:    h.node.CheckLostWrites() != nil,
 	}
-	if h.barriers.lastResponse.Load() == nil {
-		request.LogEnd = h.node.ReadRaftLogEnd()
-		if request.HasAcceptedLoss, err = h.node.HasAcceptedLoss(); err != nil {
-			return nil, err
-		}
-	}
-	// The next rebuild must exceed a history start that no stored limit covers yet.
-	request.LastTimestamp = max(request.LastTimestamp, h.router.GetHistoryStart())
 	h.watermarks.AddToHeartbeat(request)
 	h.addProgress(request)
 	request.CoordinatorPosition = h.coordinatorPosition.Load()
@@ -194,10 +175,13 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		return nil, err
 	}
 	h.reported = reported
-	if response.Term != h.coordinatorTerm || response.Generation != request.Generation {
+	if response.Term != h.coordinatorTerm {
 		h.coordinatorTerm, h.reported = response.Term, nil
 	}
-	if err := cmp.Or(h.node.JoinCluster(response.ClusterId), h.raiseGeneration(response.Generation), h.node.RaiseClusterVersion(response.ClusterVersion)); err != nil {
+	if err := h.node.JoinCluster(response.ClusterId, response.Generation); err != nil {
+		return nil, err
+	}
+	if err := h.node.RaiseClusterVersion(response.ClusterVersion); err != nil {
 		return nil, err
 	}
 	h.router.BindCluster(response.ClusterId)
@@ -205,9 +189,6 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 	h.coordinatorPosition.Store(cmp.Or(response.CoordinatorPosition, request.CoordinatorPosition))
 	h.requestBarriers(response)
 	h.watermarks.RecordHeartbeatResponse(response, requestTime)
-	if response.TimestampLimit != 0 {
-		h.answeredHeartbeatCount.Add(1)
-	}
 	h.admission.SetDiskQuota(response.DiskQuota)
 	h.laggingReplicaCount.Store(response.LaggingReplicaCount)
 	return response, nil

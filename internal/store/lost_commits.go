@@ -85,7 +85,7 @@ func (s *store) detectLostCommits() error {
 	if len(lostCommits) == 0 {
 		return err
 	}
-	s.isLocatingLostCommits.Store(!s.isAcceptingLoss())
+	s.isLocatingLostCommits.Store(true)
 	return s.node.RecordLostCommit(fmt.Errorf("the store lacks entry %d of shard %d, which it has acknowledged", lostCommits[0].position.Index, lostCommits[0].shard.Id))
 }
 

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/base/queue"
@@ -15,7 +14,7 @@ import (
 // registerShards is a multiraft.MembershipSource that first registers the applied descriptors
 // of the shards. Like callCommitRegistry, it repeats even a call that the coordinators refuse.
 func (s *store) registerShards(shardIDs []uint64) (map[uint64]*pb.Membership, error) {
-	if err := cmp.Or(s.waitForAcceptedLoss(), s.waitForLostCommits()); err != nil {
+	if err := s.waitForLostCommits(); err != nil {
 		return nil, err
 	}
 	slices.Sort(shardIDs)
@@ -28,7 +27,8 @@ func (s *store) registerShards(shardIDs []uint64) (map[uint64]*pb.Membership, er
 	for len(registered) < len(local) {
 		// A request becomes one command, whose size is limited.
 		shards := local[len(registered):]
-		request := &pb.RegisteredShards{Shards: shards[:queue.CountPrefix(shards, rpc.MaxBatchBytes, (*pb.ShardDescriptor).SizeVT)], SenderNodeId: s.node.GetID()}
+		shardCount := queue.CountPrefix(shards, rpc.MaxBatchBytes, (*pb.ShardDescriptor).SizeVT)
+		request := &pb.RegisteredShards{Shards: shards[:shardCount]}
 		response, err := routing.CallCoordinator(s.ctx, s.router, pb.CoordinatorClient.RegisterShards, request)
 		if err == nil {
 			registered = append(registered, response.Shards...)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/protocol/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -39,7 +40,8 @@ func (h *heartbeater) checkDiskWrites() error {
 		return err
 	}
 	if request := h.findPendingLimitRequest(); request != nil && time.Since(request.time) >= barrierStallTimeout {
-		return fmt.Errorf("a write of %s has been pending for %s", barriersFileName, time.Since(request.time).Round(time.Second))
+		return fmt.Errorf("a write of %s has been pending for %s",
+			node.BarriersFileName, time.Since(request.time).Round(time.Second))
 	}
 	return nil
 }
@@ -50,7 +52,8 @@ func (h *heartbeater) checkProgress() error {
 	if request := h.findPendingLimitRequest(); request != nil {
 		pendingWriteAge = time.Since(request.time)
 	}
-	return cmp.Or(h.checkDiskWrites(), h.host.CheckProgress(), h.barriers.overdueWrite.CheckLastWrite(barriersFileName, pendingWriteAge))
+	return cmp.Or(h.checkDiskWrites(), h.host.CheckProgress(),
+		h.barriers.overdueWrite.CheckLastWrite(node.BarriersFileName, pendingWriteAge))
 }
 
 // addProgress reports the store's own stall, and the lag of the followers of its leaders.

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,9 +76,6 @@ func (s *store) resolveDamageAtOpen() {
 
 // discardDamagedReplicas is storage.Config.DiscardReplicas.
 func (s *store) discardDamagedReplicas(fileNumber uint64, listShardIDs func() []uint64, failure *storage.MissingCopyError) error {
-	if isAccepted, err := s.node.HasAcceptedLoss(); err != nil || isAccepted {
-		return cmp.Or(err, errors.New("the store has accepted a loss, so recover-shards may need them"))
-	}
 	lockContext, cancel := context.WithTimeout(s.ctx, discardLockTimeout)
 	defer cancel()
 	return s.replicas.DiscardDamagedReplicas(lockContext.Done(), fileNumber, listShardIDs, func(id raftlog.ID, stored *pb.ShardState) error {

@@ -28,14 +28,11 @@ func (s *store) describeMissingStore(nodeID uint64) (name, remedy string) {
 	if nodeID == 0 && s.isLocatingLostCommits.Load() {
 		nodeID = s.awaitedHolderID.Load()
 	}
-	if nodeID == 0 && s.isSalvageNeeded.Load() {
-		return pb.MissingShardRecovery, "run: cutwater recover-shards --accept-data-loss"
-	} else if nodeID == 0 && (s.isAcceptingLoss() || s.isLocatingLostCommits.Load()) {
+	if nodeID == 0 && s.isLocatingLostCommits.Load() {
 		return pb.MissingStoreAnswers, "start each stopped store or, if it was drained or its disk is gone, run: cutwater declare-lost NAME"
 	} else if nodeID == 0 {
-		return "the coordinators", "rebuild them with --rebuild-from if a majority of their disks is lost; during a rebuild, their leader logs what it waits for"
+		return "the coordinators", "if a majority of their disks is lost, " + pb.RecoveryAdvice
 	}
-	// A rebuilt coordinator group knows no name for a store that has not reported to it.
 	name = cmp.Or(s.router.GetDirectory().Stores[nodeID].GetName(), fmt.Sprintf("%016x", nodeID))
 	argument := name
 	if !shellWordPattern.MatchString(name) {

@@ -14,7 +14,7 @@ import (
 )
 
 // The stores that have taken over the rows of a stale replica may since have been restored from
-// copies, as this store may have been. The replica is then the last copy, and recover-shards needs it.
+// copies, as this store may have been. The replica is then the last copy, and a recovery needs it.
 
 // successorCheckTimeout bounds one attempt of checkSuccessors.
 const successorCheckTimeout = 3 * time.Second
@@ -145,7 +145,8 @@ func (s *store) describePeers(shard *pb.ShardDescriptor) map[uint64][]*pb.Replic
 
 // describePeer lists the running replicas of a store. It returns nil if that does not respond.
 func (s *store) describePeer(ctx context.Context, nodeID uint64) *pb.StoreDescription {
-	response, _ := s.router.CallStore(ctx, nodeID, &pb.Request{Body: &pb.Request_Describe{Describe: &pb.DescribeRequest{ListsReplicas: true, AcceptsPartialList: true}}})
+	describe := &pb.Request_Describe{Describe: &pb.DescribeRequest{ListsReplicas: true}}
+	response, _ := s.router.CallStore(ctx, nodeID, &pb.Request{Body: describe})
 	// Another store may have taken the address.
 	if response.GetDescription().GetNodeId() != nodeID {
 		return nil

@@ -17,8 +17,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/grpc"
-
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/network/routing"
@@ -79,18 +77,12 @@ type store struct {
 
 	barriers        barrierState
 	heartbeatSignal chan struct{}
-	// lossResolved is nil unless an operator has accepted a loss. resolveAcceptedLoss closes it.
-	lossResolved chan struct{}
-	// isSalvageNeeded is set while an accepted loss waits for recover-shards, and not for a store.
-	isSalvageNeeded atomic.Bool
 	// isLocatingLostCommits is set until locateLostCommits has found each on a peer.
 	isLocatingLostCommits atomic.Bool
 	// awaitedHolderID is the last store whose response locateLostCommits lacked.
 	awaitedHolderID atomic.Uint64
 	// coordinatorPosition is that of the last pb.HeartbeatResponse that had one.
 	coordinatorPosition atomic.Pointer[pb.CoordinatorPosition]
-	// answeredHeartbeatCount is as in pb.StoreDescription.
-	answeredHeartbeatCount atomic.Uint64
 }
 
 // Run runs a store until ctx ends, when it returns nil, or until it fails.
@@ -104,7 +96,7 @@ func Run(ctx context.Context, config Config) error {
 		if capacityBytes := n.Disk.GetCapacityBytes(); n.GetClusterID() == 0 && capacityBytes < diskspace.MinStoreCapacityBytes {
 			return fmt.Errorf("data directory %s has %d MiB of disk space available, and a new store needs %d MiB", n.DataDirectory, capacityBytes>>20, diskspace.MinStoreCapacityBytes>>20)
 		}
-		router, err := routing.New(config.Coordinators, append([]grpc.DialOption{routing.WithStoreCluster(n.GetClusterID)}, n.DialOptions...))
+		router, err := routing.New(config.Coordinators, n.DialOptions)
 		if err != nil {
 			return err
 		}
@@ -115,13 +107,6 @@ func Run(ctx context.Context, config Config) error {
 
 func (s *store) run() (err error) {
 	s.node.AttachLinks(s.router.GetLinks())
-	// A fenced store remains a voter until it is replaced, and runs until it reaches the coordinators.
-	// So does one that a rebuild has missed, which has no record until then.
-	s.node.RefuseFencedPeers(func(nodeID uint64) bool {
-		record := s.router.GetDirectory().Stores[nodeID]
-		return record.GetIsFenced() || (record == nil && s.node.GetGeneration() != 0)
-	})
-	hasRunInFirstGroup := s.node.HasRaftLog() && s.node.GetGeneration() == 0
 	// The first heartbeat checks the cluster's identity before any data is opened.
 	heartbeats := newHeartbeater(s)
 	if _, err := heartbeats.exchange(); err != nil {
@@ -140,12 +125,6 @@ func (s *store) run() (err error) {
 	if err := s.openEngine(); err != nil {
 		return err
 	}
-	if err := heartbeats.storeInitialLimit(hasRunInFirstGroup); err != nil {
-		return err
-	}
-	if err := s.readAcceptedLoss(); err != nil {
-		return err
-	}
 	if err := heartbeats.repeatDuring(s.checkDirectoryAgainstRegistry); err != nil {
 		return err
 	}
@@ -159,7 +138,6 @@ func (s *store) run() (err error) {
 		startServer()
 		s.publishMetrics(heartbeats)
 		s.tasks.Go(heartbeats.run)
-		s.tasks.Go(s.resolveAcceptedLoss)
 		s.tasks.Go(s.locateLostCommits)
 		s.tasks.Go(s.resolveDamageAtOpen)
 		s.tasks.Go(s.leaders.RunStableUpdates)

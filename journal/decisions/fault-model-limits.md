@@ -9,9 +9,8 @@ Each case of [the fault model's last class](../../docs/concepts/guarantees.md#be
 | A sole coordinator reboots on a copy | It lost power at the time of the copy, and the later requests never reached it. | A new timeline. If a store has recorded a later commit, the runs differ, and the coordinator exits. |
 | More coordinators are rolled back than the size tolerates | See below. | The same check by the stores |
 | `--declare-lost` | The directory is current, and the missing members have no further commit. | The default is to wait. |
-| A rebuild | The cluster stopped at the time of the stores' copies. The registry, which knew better, is what was lost. | The default is to refuse. |
-| `recover-shards`, or an accepted loss on a store | None: the nodes know of the loss. No surviving disk has the entries. | The default is to refuse. |
+| `recover` | The cluster stopped at the time of the stores' copies. | It requires `--accept-data-loss`. |
 
 **The size of a group.** Let n ≤ 2f + r. A quorum has at most n − f members, since the group serves with f down. Let one quorum commit. Then r of its members return to their earlier state, and the others, at most f, stop. The running members have the state of a run in which those f stopped before the commit, and must serve. So n ≥ 2f + r + 1. An old disk counts toward r if its recovery relies on a resumed peer.
 
-**The rebuild** covers four cases that were once listed apart. In each, the only evidence was in the lost registry or on a store that does not report: a leader that has resumed and reused an index; the position of a merged shard; a store's own old copy; and a barred store or old copy that too low a `--rebuild-store-count` admits. For the last, the run without a loss is a cluster that never had the uncounted stores.
+**A recovery** reads only the stores that report. The evidence of a later commit may be in the lost registry or on another store: a leader that has resumed and reused an index, the position of a merged shard, a store's own old copy, or the bar of an earlier recovery.

@@ -39,13 +39,9 @@ type CommitRegistration struct {
 	// That of the entry, or zero.
 	Checksum uint64 `protobuf:"fixed64,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// Requests the term for no candidate, as ShardCommit.sealed_term. Needs cluster version 8.
-	SealsLog bool `protobuf:"varint,9,opt,name=seals_log,json=sealsLog,proto3" json:"seals_log,omitempty"`
-	// The store that writes, or zero for a read and under v0.4.0. A relay merges the registrations of several.
-	SenderNodeId uint64 `protobuf:"fixed64,10,opt,name=sender_node_id,json=senderNodeId,proto3" json:"sender_node_id,omitempty"`
-	// The HeartbeatRequest.generation of that store when it first sent this.
-	SenderGeneration uint64 `protobuf:"varint,11,opt,name=sender_generation,json=senderGeneration,proto3" json:"sender_generation,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	SealsLog      bool `protobuf:"varint,9,opt,name=seals_log,json=sealsLog,proto3" json:"seals_log,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitRegistration) Reset() {
@@ -141,20 +137,6 @@ func (x *CommitRegistration) GetSealsLog() bool {
 	return false
 }
 
-func (x *CommitRegistration) GetSenderNodeId() uint64 {
-	if x != nil {
-		return x.SenderNodeId
-	}
-	return 0
-}
-
-func (x *CommitRegistration) GetSenderGeneration() uint64 {
-	if x != nil {
-		return x.SenderGeneration
-	}
-	return 0
-}
-
 // ShardCommit is the result of a shard's admitted registrations.
 type ShardCommit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -168,7 +150,7 @@ type ShardCommit struct {
 	Holders  []*Member `protobuf:"bytes,6,rep,name=holders,proto3" json:"holders,omitempty"`
 	Checksum uint64    `protobuf:"fixed64,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// No commit follows the position, and no candidate or leader has a term above granted_term.
-	// After an upgrade, a rebuild or an accepted loss, that is known only once a leader has registered.
+	// After an upgrade, that is known only once a leader has registered.
 	IsComplete bool `protobuf:"varint,8,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// No entry after the position commits if its term is below this one, which has no leader. The next commit clears it.
 	SealedTerm    uint64 `protobuf:"varint,9,opt,name=sealed_term,json=sealedTerm,proto3" json:"sealed_term,omitempty"`
@@ -274,7 +256,7 @@ type RegisterCommitsRequest struct {
 	Registrations []*CommitRegistration  `protobuf:"bytes,1,rep,name=registrations,proto3" json:"registrations,omitempty"`
 	// If not zero, the response also has the records with a holder on this node.
 	HolderNodeId uint64 `protobuf:"fixed64,2,opt,name=holder_node_id,json=holderNodeId,proto3" json:"holder_node_id,omitempty"`
-	// Clears the positions of those records first.
+	// Clears the positions of those records. Only log entries of v0.5.0 and earlier have it.
 	IsLossAccepted bool `protobuf:"varint,3,opt,name=is_loss_accepted,json=isLossAccepted,proto3" json:"is_loss_accepted,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -515,7 +497,7 @@ var File_cutwater_commit_registry_proto protoreflect.FileDescriptor
 
 const file_cutwater_commit_registry_proto_rawDesc = "" +
 	"\n" +
-	"\x1ecutwater/commit_registry.proto\x12\bcutwater\x1a\x13cutwater/raft.proto\"\xf3\x02\n" +
+	"\x1ecutwater/commit_registry.proto\x12\bcutwater\x1a\x13cutwater/raft.proto\"\xac\x02\n" +
 	"\x12CommitRegistration\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
@@ -525,10 +507,8 @@ const file_cutwater_commit_registry_proto_rawDesc = "" +
 	"\x0eprevious_index\x18\x06 \x01(\x04R\rpreviousIndex\x12*\n" +
 	"\aholders\x18\a \x03(\v2\x10.cutwater.MemberR\aholders\x12\x1a\n" +
 	"\bchecksum\x18\b \x01(\x06R\bchecksum\x12\x1b\n" +
-	"\tseals_log\x18\t \x01(\bR\bsealsLog\x12$\n" +
-	"\x0esender_node_id\x18\n" +
-	" \x01(\x06R\fsenderNodeId\x12+\n" +
-	"\x11sender_generation\x18\v \x01(\x04R\x10senderGeneration\"\x95\x02\n" +
+	"\tseals_log\x18\t \x01(\bR\bsealsLogJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\x95\x02\n" +
 	"\vShardCommit\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12!\n" +
 	"\fgranted_term\x18\x02 \x01(\x04R\vgrantedTerm\x12\x14\n" +

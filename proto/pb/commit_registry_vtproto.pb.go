@@ -33,8 +33,6 @@ func (m *CommitRegistration) CloneVT() *CommitRegistration {
 	r.PreviousIndex = m.PreviousIndex
 	r.Checksum = m.Checksum
 	r.SealsLog = m.SealsLog
-	r.SenderNodeId = m.SenderNodeId
-	r.SenderGeneration = m.SenderGeneration
 	if rhs := m.Holders; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -216,12 +214,6 @@ func (this *CommitRegistration) EqualVT(that *CommitRegistration) bool {
 		return false
 	}
 	if this.SealsLog != that.SealsLog {
-		return false
-	}
-	if this.SenderNodeId != that.SenderNodeId {
-		return false
-	}
-	if this.SenderGeneration != that.SenderGeneration {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -445,17 +437,6 @@ func (m *CommitRegistration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.SenderGeneration != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SenderGeneration))
-		i--
-		dAtA[i] = 0x58
-	}
-	if m.SenderNodeId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SenderNodeId))
-		i--
-		dAtA[i] = 0x51
 	}
 	if m.SealsLog {
 		i--
@@ -861,12 +842,6 @@ func (m *CommitRegistration) SizeVT() (n int) {
 	if m.SealsLog {
 		n += 2
 	}
-	if m.SenderNodeId != 0 {
-		n += 9
-	}
-	if m.SenderGeneration != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SenderGeneration))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1189,35 +1164,6 @@ func (m *CommitRegistration) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SealsLog = bool(v != 0)
-		case 10:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SenderNodeId", wireType)
-			}
-			m.SenderNodeId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SenderNodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SenderGeneration", wireType)
-			}
-			m.SenderGeneration = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SenderGeneration |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2092,35 +2038,6 @@ func (m *CommitRegistration) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SealsLog = bool(v != 0)
-		case 10:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SenderNodeId", wireType)
-			}
-			m.SenderNodeId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SenderNodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SenderGeneration", wireType)
-			}
-			m.SenderGeneration = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SenderGeneration |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

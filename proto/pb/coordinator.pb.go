@@ -117,8 +117,6 @@ type IdentifyResponse struct {
 	Usage          *ProcessUsage `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
 	// The node has caught up since it started, and is not stopping.
 	IsReady bool `protobuf:"varint,40,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
-	// The node is to found a rebuilt group, or belongs to one.
-	IsRebuilt bool `protobuf:"varint,41,opt,name=is_rebuilt,json=isRebuilt,proto3" json:"is_rebuilt,omitempty"`
 	// Those of the node and, if it leads, of the live stores.
 	RecoveryWaits []*RecoveryWait `protobuf:"bytes,90,rep,name=recovery_waits,json=recoveryWaits,proto3" json:"recovery_waits,omitempty"`
 	// As History.cluster_id. Zero if the node does not know it yet.
@@ -127,8 +125,6 @@ type IdentifyResponse struct {
 	PeerAddresses []string `protobuf:"bytes,130,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty"`
 	// Unless empty, the log write or the apply that is overdue.
 	StallCause string `protobuf:"bytes,170,opt,name=stall_cause,json=stallCause,proto3" json:"stall_cause,omitempty"`
-	// The node's --rebuild-store-count.
-	RebuildStoreCount uint32 `protobuf:"varint,171,opt,name=rebuild_store_count,json=rebuildStoreCount,proto3" json:"rebuild_store_count,omitempty"`
 	// The time in which the node reaches a quorum of coordinators, by its slowest recent polls.
 	QuorumRoundTripMs uint32 `protobuf:"varint,190,opt,name=quorum_round_trip_ms,json=quorumRoundTripMs,proto3" json:"quorum_round_trip_ms,omitempty"`
 	// The duration of the node's fastest recent poll of each coordinator that answers, by node ID.
@@ -137,8 +133,6 @@ type IdentifyResponse struct {
 	IsTimelineProven bool `protobuf:"varint,300,opt,name=is_timeline_proven,json=isTimelineProven,proto3" json:"is_timeline_proven,omitempty"`
 	// The node has a state but no replica yet, so is_timeline_proven is unknown.
 	IsReplicaStarting bool `protobuf:"varint,301,opt,name=is_replica_starting,json=isReplicaStarting,proto3" json:"is_replica_starting,omitempty"`
-	// The node's --rebuild-cluster-id.
-	RebuildClusterId uint64 `protobuf:"fixed64,302,opt,name=rebuild_cluster_id,json=rebuildClusterId,proto3" json:"rebuild_cluster_id,omitempty"`
 	// The last entry that the node has applied.
 	AppliedIndex uint64 `protobuf:"varint,230,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// The newest that the node knows to be finalized.
@@ -217,13 +211,6 @@ func (x *IdentifyResponse) GetIsReady() bool {
 	return false
 }
 
-func (x *IdentifyResponse) GetIsRebuilt() bool {
-	if x != nil {
-		return x.IsRebuilt
-	}
-	return false
-}
-
 func (x *IdentifyResponse) GetRecoveryWaits() []*RecoveryWait {
 	if x != nil {
 		return x.RecoveryWaits
@@ -252,13 +239,6 @@ func (x *IdentifyResponse) GetStallCause() string {
 	return ""
 }
 
-func (x *IdentifyResponse) GetRebuildStoreCount() uint32 {
-	if x != nil {
-		return x.RebuildStoreCount
-	}
-	return 0
-}
-
 func (x *IdentifyResponse) GetQuorumRoundTripMs() uint32 {
 	if x != nil {
 		return x.QuorumRoundTripMs
@@ -285,13 +265,6 @@ func (x *IdentifyResponse) GetIsReplicaStarting() bool {
 		return x.IsReplicaStarting
 	}
 	return false
-}
-
-func (x *IdentifyResponse) GetRebuildClusterId() uint64 {
-	if x != nil {
-		return x.RebuildClusterId
-	}
-	return 0
 }
 
 func (x *IdentifyResponse) GetAppliedIndex() uint64 {
@@ -460,14 +433,12 @@ type StoreRecord struct {
 	IsDraining    bool                   `protobuf:"varint,5,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	// The store's disk is gone: its replicas are rebuilt, and not waited for.
 	IsLost bool `protobuf:"varint,6,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
-	// Shards were recovered without the store, so its disk must not return.
+	// A recovery of v0.5.0 or earlier has excluded the store, so its disk must not return.
 	IsFenced bool `protobuf:"varint,40,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
 	// Every move that AdmitMove has admitted to the store has added its learner, or never will.
 	HasNoPendingMove bool `protobuf:"varint,120,opt,name=has_no_pending_move,json=hasNoPendingMove,proto3" json:"has_no_pending_move,omitempty"`
-	// Exceeds that of each store that had the name when this one joined, or last returned as a lost one.
-	// A rename to the name of a store that is not lost takes the version of that store.
-	NameVersion uint64 `protobuf:"varint,300,opt,name=name_version,json=nameVersion,proto3" json:"name_version,omitempty"`
-	// The Barriers.timestamp_limit that the store had reported when commits were last discarded. Its directories with a lower one may have those.
+	// The Barriers.timestamp_limit that the store had reported when v0.5.0 last discarded commits. Its
+	// directories with a lower one may have those.
 	MinTimestampLimit uint64 `protobuf:"varint,301,opt,name=min_timestamp_limit,json=minTimestampLimit,proto3" json:"min_timestamp_limit,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -559,13 +530,6 @@ func (x *StoreRecord) GetHasNoPendingMove() bool {
 	return false
 }
 
-func (x *StoreRecord) GetNameVersion() uint64 {
-	if x != nil {
-		return x.NameVersion
-	}
-	return 0
-}
-
 func (x *StoreRecord) GetMinTimestampLimit() uint64 {
 	if x != nil {
 		return x.MinTimestampLimit
@@ -573,11 +537,14 @@ func (x *StoreRecord) GetMinTimestampLimit() uint64 {
 	return 0
 }
 
-// Barriers is what a store keeps on disk for a rebuild of the coordinators.
+// Barriers is what a store keeps on disk about its cluster, to detect a rollback of the coordinators and
+// for a recovery. Only rebuilds of v0.5.0 and earlier have added attempts, joins and cutoffs.
 type Barriers struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The oracle allocates only up to a limit that a majority of some shard has stored.
 	TimestampLimit uint64 `protobuf:"varint,1,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
+	// The last History.start_timestamp that the store has learned.
+	HistoryStartTimestamp uint64 `protobuf:"varint,4,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
 	// The stores with StoreRecord.is_fenced, in ascending order.
 	FencedNodeIds []uint64 `protobuf:"fixed64,2,rep,packed,name=fenced_node_ids,json=fencedNodeIds,proto3" json:"fenced_node_ids,omitempty"`
 	// The stores that are not lost, by ascending ID. They may hold rows that no other store knows of.
@@ -586,10 +553,7 @@ type Barriers struct {
 	CoordinatorGroup *CoordinatorGroup `protobuf:"bytes,170,opt,name=coordinator_group,json=coordinatorGroup,proto3" json:"coordinator_group,omitempty"`
 	// That of the last HeartbeatResponse before the file was written.
 	CoordinatorPosition *CoordinatorPosition `protobuf:"bytes,220,opt,name=coordinator_position,json=coordinatorPosition,proto3" json:"coordinator_position,omitempty"`
-	// The union of those in all of the store's HeartbeatResponses.
-	RebuildAttempts *RebuildAttempts `protobuf:"bytes,221,opt,name=rebuild_attempts,json=rebuildAttempts,proto3" json:"rebuild_attempts,omitempty"`
-	// The union of those in all of the store's HeartbeatResponses, in ascending order.
-	RejectedClusterIds []uint64 `protobuf:"fixed64,222,rep,packed,name=rejected_cluster_ids,json=rejectedClusterIds,proto3" json:"rejected_cluster_ids,omitempty"`
+	RebuildAttempts     *RebuildAttempts     `protobuf:"bytes,221,opt,name=rebuild_attempts,json=rebuildAttempts,proto3" json:"rebuild_attempts,omitempty"`
 	// The last that the store has followed. A store of v0.4.0 drops it.
 	FinishedRebuild *FinishedRebuild `protobuf:"bytes,223,opt,name=finished_rebuild,json=finishedRebuild,proto3" json:"finished_rebuild,omitempty"`
 	// Those since timestamp_limit last rose, in order. A store of v0.4.0 drops them.
@@ -635,6 +599,13 @@ func (x *Barriers) GetTimestampLimit() uint64 {
 	return 0
 }
 
+func (x *Barriers) GetHistoryStartTimestamp() uint64 {
+	if x != nil {
+		return x.HistoryStartTimestamp
+	}
+	return 0
+}
+
 func (x *Barriers) GetFencedNodeIds() []uint64 {
 	if x != nil {
 		return x.FencedNodeIds
@@ -670,13 +641,6 @@ func (x *Barriers) GetRebuildAttempts() *RebuildAttempts {
 	return nil
 }
 
-func (x *Barriers) GetRejectedClusterIds() []uint64 {
-	if x != nil {
-		return x.RejectedClusterIds
-	}
-	return nil
-}
-
 func (x *Barriers) GetFinishedRebuild() *FinishedRebuild {
 	if x != nil {
 		return x.FinishedRebuild
@@ -697,9 +661,7 @@ type RebuildJoin struct {
 	// As in Rebuild.
 	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Random, so an earlier copy of the directory lacks it.
-	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
-	// The result of raftlog.ReadEnd at that time, or zero if that failed.
-	LogEnd        uint64 `protobuf:"varint,3,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
+	Id            uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,20 +710,11 @@ func (x *RebuildJoin) GetId() uint64 {
 	return 0
 }
 
-func (x *RebuildJoin) GetLogEnd() uint64 {
-	if x != nil {
-		return x.LogEnd
-	}
-	return 0
-}
-
 // FinishedRebuild describes the history that a rebuilt group of coordinators has begun.
 type FinishedRebuild struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in Rebuild.
 	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	// The stores that were not fenced when the store first recorded that generation, in ascending order.
-	NodeIds []uint64 `protobuf:"fixed64,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
 	// As in Rebuild.
 	Cutoffs       []*HistoryCutoff `protobuf:"bytes,3,rep,name=cutoffs,proto3" json:"cutoffs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -803,13 +756,6 @@ func (x *FinishedRebuild) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
-}
-
-func (x *FinishedRebuild) GetNodeIds() []uint64 {
-	if x != nil {
-		return x.NodeIds
-	}
-	return nil
 }
 
 func (x *FinishedRebuild) GetCutoffs() []*HistoryCutoff {
@@ -928,14 +874,10 @@ func (x *RebuildJoinList) GetJoins() []*RebuildJoin {
 	return nil
 }
 
-// RebuildAttempts names groups of coordinators by their own cluster IDs, in ascending order. Both lists also
-// have generations, which release v0.4.0 keeps and passes on: superseded_group_ids has that of each
-// finished rebuild that the store has followed.
+// RebuildAttempts is the record of finished rebuilds that a store of v0.4.0 has kept.
 type RebuildAttempts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each has answered a heartbeat while its rebuild was unfinished.
-	StartedGroupIds []uint64 `protobuf:"fixed64,1,rep,packed,name=started_group_ids,json=startedGroupIds,proto3" json:"started_group_ids,omitempty"`
-	// Each was started before another group finished its rebuild.
+	// It has the generation of each finished rebuild that the store has followed.
 	SupersededGroupIds []uint64 `protobuf:"fixed64,2,rep,packed,name=superseded_group_ids,json=supersededGroupIds,proto3" json:"superseded_group_ids,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -969,13 +911,6 @@ func (x *RebuildAttempts) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RebuildAttempts.ProtoReflect.Descriptor instead.
 func (*RebuildAttempts) Descriptor() ([]byte, []int) {
 	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *RebuildAttempts) GetStartedGroupIds() []uint64 {
-	if x != nil {
-		return x.StartedGroupIds
-	}
-	return nil
 }
 
 func (x *RebuildAttempts) GetSupersededGroupIds() []uint64 {
@@ -1614,26 +1549,18 @@ type HeartbeatRequest struct {
 	Usage    *ProcessUsage `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
 	// As in NodeIdentity.
 	Generation uint64 `protobuf:"varint,40,opt,name=generation,proto3" json:"generation,omitempty"`
-	// The greatest timestamp that the store has allocated, knows as a history start, or holds in a shard that it leads.
+	// The greatest timestamp that the store has allocated, or holds in a shard that it leads.
 	LastTimestamp uint64          `protobuf:"varint,41,opt,name=last_timestamp,json=lastTimestamp,proto3" json:"last_timestamp,omitempty"`
 	RecoveryWaits []*RecoveryWait `protobuf:"bytes,90,rep,name=recovery_waits,json=recoveryWaits,proto3" json:"recovery_waits,omitempty"`
 	Disk          *DiskStatus     `protobuf:"bytes,33,opt,name=disk,proto3" json:"disk,omitempty"`
-	// Those that are durable. Their stores are sent only with the full reports to a new term.
+	// Those that are durable, without their stores.
 	Barriers *Barriers `protobuf:"bytes,120,opt,name=barriers,proto3" json:"barriers,omitempty"`
-	// As in RebuildJoin. It is set only until the store's first response.
-	LogEnd uint64 `protobuf:"varint,122,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
-	// The directory has LOST_WRITES.accepted. It is set only with log_end.
-	HasAcceptedLoss bool `protobuf:"varint,123,opt,name=has_accepted_loss,json=hasAcceptedLoss,proto3" json:"has_accepted_loss,omitempty"`
-	// The directory has LOST_WRITES.
-	HasLostWrites bool `protobuf:"varint,124,opt,name=has_lost_writes,json=hasLostWrites,proto3" json:"has_lost_writes,omitempty"`
 	// The greatest safe point of a shard that the store leads.
 	SafePoint uint64 `protobuf:"varint,160,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
 	// The newest that the store knows. Coordinators that do not lead read it too.
 	CoordinatorGroup *CoordinatorGroup `protobuf:"bytes,170,opt,name=coordinator_group,json=coordinatorGroup,proto3" json:"coordinator_group,omitempty"`
 	// A recent slow_cause from an earlier term of the coordinators, which their new leader adopts.
 	FormerSlowCause string `protobuf:"bytes,600,opt,name=former_slow_cause,json=formerSlowCause,proto3" json:"former_slow_cause,omitempty"`
-	// The newest that the store knows to be finalized.
-	ClusterVersion uint32 `protobuf:"varint,400,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// By ID, for each led shard, the timestamp up to which its changes are stable and processed.
 	ShardWatermarks map[uint64]uint64 `protobuf:"bytes,401,rep,name=shard_watermarks,json=shardWatermarks,proto3" json:"shard_watermarks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// The time since those were read.
@@ -1828,27 +1755,6 @@ func (x *HeartbeatRequest) GetBarriers() *Barriers {
 	return nil
 }
 
-func (x *HeartbeatRequest) GetLogEnd() uint64 {
-	if x != nil {
-		return x.LogEnd
-	}
-	return 0
-}
-
-func (x *HeartbeatRequest) GetHasAcceptedLoss() bool {
-	if x != nil {
-		return x.HasAcceptedLoss
-	}
-	return false
-}
-
-func (x *HeartbeatRequest) GetHasLostWrites() bool {
-	if x != nil {
-		return x.HasLostWrites
-	}
-	return false
-}
-
 func (x *HeartbeatRequest) GetSafePoint() uint64 {
 	if x != nil {
 		return x.SafePoint
@@ -1868,13 +1774,6 @@ func (x *HeartbeatRequest) GetFormerSlowCause() string {
 		return x.FormerSlowCause
 	}
 	return ""
-}
-
-func (x *HeartbeatRequest) GetClusterVersion() uint32 {
-	if x != nil {
-		return x.ClusterVersion
-	}
-	return 0
 }
 
 func (x *HeartbeatRequest) GetShardWatermarks() map[uint64]uint64 {
@@ -1921,10 +1820,6 @@ func (x *HeartbeatRequest) GetIsDiskStalled() bool {
 
 type HeartbeatResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The other clusters whose stores have this group's addresses. The group may have replaced one by accident.
-	RejectedClusterIds []uint64 `protobuf:"fixed64,822,rep,packed,name=rejected_cluster_ids,json=rejectedClusterIds,proto3" json:"rejected_cluster_ids,omitempty"`
-	// What the store is to add to Barriers.rebuild_attempts.
-	RebuildAttempts *RebuildAttempts `protobuf:"bytes,221,opt,name=rebuild_attempts,json=rebuildAttempts,proto3" json:"rebuild_attempts,omitempty"`
 	// The leader's last applied entry.
 	CoordinatorPosition *CoordinatorPosition `protobuf:"bytes,210,opt,name=coordinator_position,json=coordinatorPosition,proto3" json:"coordinator_position,omitempty"`
 	ClusterId           uint64               `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -1944,8 +1839,6 @@ type HeartbeatResponse struct {
 	// If there are any, the stores that cannot help in that.
 	UnavailableNodeIds []uint64 `protobuf:"fixed64,72,rep,packed,name=unavailable_node_ids,json=unavailableNodeIds,proto3" json:"unavailable_node_ids,omitempty"`
 	Generation         uint64   `protobuf:"varint,40,opt,name=generation,proto3" json:"generation,omitempty"`
-	// As in Rebuild, until the store has recorded the generation in Barriers.finished_rebuild.
-	Cutoffs []*HistoryCutoff `protobuf:"bytes,223,rep,name=cutoffs,proto3" json:"cutoffs,omitempty"`
 	// The value to which the store is to raise Barriers.timestamp_limit.
 	TimestampLimit   uint64            `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
 	CoordinatorGroup *CoordinatorGroup `protobuf:"bytes,170,opt,name=coordinator_group,json=coordinatorGroup,proto3" json:"coordinator_group,omitempty"`
@@ -1989,20 +1882,6 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
 	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *HeartbeatResponse) GetRejectedClusterIds() []uint64 {
-	if x != nil {
-		return x.RejectedClusterIds
-	}
-	return nil
-}
-
-func (x *HeartbeatResponse) GetRebuildAttempts() *RebuildAttempts {
-	if x != nil {
-		return x.RebuildAttempts
-	}
-	return nil
 }
 
 func (x *HeartbeatResponse) GetCoordinatorPosition() *CoordinatorPosition {
@@ -2080,13 +1959,6 @@ func (x *HeartbeatResponse) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
-}
-
-func (x *HeartbeatResponse) GetCutoffs() []*HistoryCutoff {
-	if x != nil {
-		return x.Cutoffs
-	}
-	return nil
 }
 
 func (x *HeartbeatResponse) GetTimestampLimit() uint64 {
@@ -2697,108 +2569,16 @@ func (x *AdmitMoveRequest) GetToNodeId() uint64 {
 	return 0
 }
 
-// FenceStoresRequest bars stores that are lost from ever returning.
-type FenceStoresRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeIds       []uint64               `protobuf:"fixed64,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FenceStoresRequest) Reset() {
-	*x = FenceStoresRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[27]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FenceStoresRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FenceStoresRequest) ProtoMessage() {}
-
-func (x *FenceStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[27]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FenceStoresRequest.ProtoReflect.Descriptor instead.
-func (*FenceStoresRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{27}
-}
-
-func (x *FenceStoresRequest) GetNodeIds() []uint64 {
-	if x != nil {
-		return x.NodeIds
-	}
-	return nil
-}
-
-type FenceStoresResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Above the start of every transaction that can have read from those stores.
-	Timestamp     uint64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FenceStoresResponse) Reset() {
-	*x = FenceStoresResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[28]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FenceStoresResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FenceStoresResponse) ProtoMessage() {}
-
-func (x *FenceStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[28]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FenceStoresResponse.ProtoReflect.Descriptor instead.
-func (*FenceStoresResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{28}
-}
-
-func (x *FenceStoresResponse) GetTimestamp() uint64 {
-	if x != nil {
-		return x.Timestamp
-	}
-	return 0
-}
-
 type RegisteredShards struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Shards []*ShardDescriptor     `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
-	// In a request, the store that has applied them. It is zero for a command, and for a store of v0.4.0.
-	SenderNodeId  uint64 `protobuf:"fixed64,2,opt,name=sender_node_id,json=senderNodeId,proto3" json:"sender_node_id,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        []*ShardDescriptor     `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisteredShards) Reset() {
 	*x = RegisteredShards{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[29]
+	mi := &file_cutwater_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +2590,7 @@ func (x *RegisteredShards) String() string {
 func (*RegisteredShards) ProtoMessage() {}
 
 func (x *RegisteredShards) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[29]
+	mi := &file_cutwater_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,7 +2603,7 @@ func (x *RegisteredShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisteredShards.ProtoReflect.Descriptor instead.
 func (*RegisteredShards) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{29}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RegisteredShards) GetShards() []*ShardDescriptor {
@@ -2831,13 +2611,6 @@ func (x *RegisteredShards) GetShards() []*ShardDescriptor {
 		return x.Shards
 	}
 	return nil
-}
-
-func (x *RegisteredShards) GetSenderNodeId() uint64 {
-	if x != nil {
-		return x.SenderNodeId
-	}
-	return 0
 }
 
 type PeerMembership struct {
@@ -2853,7 +2626,7 @@ type PeerMembership struct {
 
 func (x *PeerMembership) Reset() {
 	*x = PeerMembership{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[30]
+	mi := &file_cutwater_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +2638,7 @@ func (x *PeerMembership) String() string {
 func (*PeerMembership) ProtoMessage() {}
 
 func (x *PeerMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[30]
+	mi := &file_cutwater_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +2651,7 @@ func (x *PeerMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMembership.ProtoReflect.Descriptor instead.
 func (*PeerMembership) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{30}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PeerMembership) GetMembership() *Membership {
@@ -2917,7 +2690,7 @@ type IncarnationRequest struct {
 
 func (x *IncarnationRequest) Reset() {
 	*x = IncarnationRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[31]
+	mi := &file_cutwater_coordinator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2929,7 +2702,7 @@ func (x *IncarnationRequest) String() string {
 func (*IncarnationRequest) ProtoMessage() {}
 
 func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[31]
+	mi := &file_cutwater_coordinator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2942,7 +2715,7 @@ func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationRequest.ProtoReflect.Descriptor instead.
 func (*IncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{31}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *IncarnationRequest) GetNodeId() uint64 {
@@ -2983,7 +2756,7 @@ type IncarnationResponse struct {
 
 func (x *IncarnationResponse) Reset() {
 	*x = IncarnationResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[32]
+	mi := &file_cutwater_coordinator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2995,7 +2768,7 @@ func (x *IncarnationResponse) String() string {
 func (*IncarnationResponse) ProtoMessage() {}
 
 func (x *IncarnationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[32]
+	mi := &file_cutwater_coordinator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3008,7 +2781,7 @@ func (x *IncarnationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationResponse.ProtoReflect.Descriptor instead.
 func (*IncarnationResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{32}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *IncarnationResponse) GetIncarnation() uint64 {
@@ -3029,7 +2802,7 @@ type PeerIncarnations struct {
 
 func (x *PeerIncarnations) Reset() {
 	*x = PeerIncarnations{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[33]
+	mi := &file_cutwater_coordinator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3041,7 +2814,7 @@ func (x *PeerIncarnations) String() string {
 func (*PeerIncarnations) ProtoMessage() {}
 
 func (x *PeerIncarnations) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[33]
+	mi := &file_cutwater_coordinator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3054,7 +2827,7 @@ func (x *PeerIncarnations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerIncarnations.ProtoReflect.Descriptor instead.
 func (*PeerIncarnations) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{33}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PeerIncarnations) GetIncarnations() map[uint64]uint64 {
@@ -3080,7 +2853,7 @@ type RecoveryWait struct {
 
 func (x *RecoveryWait) Reset() {
 	*x = RecoveryWait{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[34]
+	mi := &file_cutwater_coordinator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +2865,7 @@ func (x *RecoveryWait) String() string {
 func (*RecoveryWait) ProtoMessage() {}
 
 func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[34]
+	mi := &file_cutwater_coordinator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +2878,7 @@ func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryWait.ProtoReflect.Descriptor instead.
 func (*RecoveryWait) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{34}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecoveryWait) GetWaitingNode() string {
@@ -3151,24 +2924,20 @@ type ClusterStatus struct {
 	// Stores and workers may not have reported to this leader yet.
 	IsLeaderNew           bool        `protobuf:"varint,43,opt,name=is_leader_new,json=isLeaderNew,proto3" json:"is_leader_new,omitempty"`
 	CoordinatorMembership *Membership `protobuf:"bytes,300,opt,name=coordinator_membership,json=coordinatorMembership,proto3" json:"coordinator_membership,omitempty"`
-	// As in CoordinatorState.
-	ImportedRestoreTimestamp uint64 `protobuf:"varint,250,opt,name=imported_restore_timestamp,json=importedRestoreTimestamp,proto3" json:"imported_restore_timestamp,omitempty"`
 	// Those that have not ended.
 	MaintenanceWindows []*MaintenanceWindow `protobuf:"bytes,400,rep,name=maintenance_windows,json=maintenanceWindows,proto3" json:"maintenance_windows,omitempty"`
 	Gateways           []*GatewayReport     `protobuf:"bytes,401,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// How far the timestamp limit holds new timestamps behind the leader's clock.
 	TimestampDelayMs int64 `protobuf:"varint,840,opt,name=timestamp_delay_ms,json=timestampDelayMs,proto3" json:"timestamp_delay_ms,omitempty"`
 	// The leader's --replicas. Zero is unknown.
-	ReplicaCount uint32 `protobuf:"varint,841,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	// A rebuild of the coordinators is unfinished. Release v0.4.0 never sets it.
-	IsRebuilding  bool `protobuf:"varint,842,opt,name=is_rebuilding,json=isRebuilding,proto3" json:"is_rebuilding,omitempty"`
+	ReplicaCount  uint32 `protobuf:"varint,841,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[35]
+	mi := &file_cutwater_coordinator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3180,7 +2949,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[35]
+	mi := &file_cutwater_coordinator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3193,7 +2962,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{35}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ClusterStatus) GetCoordinators() []*CoordinatorStatus {
@@ -3273,13 +3042,6 @@ func (x *ClusterStatus) GetCoordinatorMembership() *Membership {
 	return nil
 }
 
-func (x *ClusterStatus) GetImportedRestoreTimestamp() uint64 {
-	if x != nil {
-		return x.ImportedRestoreTimestamp
-	}
-	return 0
-}
-
 func (x *ClusterStatus) GetMaintenanceWindows() []*MaintenanceWindow {
 	if x != nil {
 		return x.MaintenanceWindows
@@ -3308,13 +3070,6 @@ func (x *ClusterStatus) GetReplicaCount() uint32 {
 	return 0
 }
 
-func (x *ClusterStatus) GetIsRebuilding() bool {
-	if x != nil {
-		return x.IsRebuilding
-	}
-	return false
-}
-
 type WorkerStatus struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3329,7 +3084,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[36]
+	mi := &file_cutwater_coordinator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3341,7 +3096,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[36]
+	mi := &file_cutwater_coordinator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3354,7 +3109,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{36}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WorkerStatus) GetName() string {
@@ -3416,7 +3171,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[37]
+	mi := &file_cutwater_coordinator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3428,7 +3183,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[37]
+	mi := &file_cutwater_coordinator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3441,7 +3196,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{37}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CoordinatorStatus) GetNodeId() uint64 {
@@ -3515,7 +3270,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[38]
+	mi := &file_cutwater_coordinator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3527,7 +3282,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[38]
+	mi := &file_cutwater_coordinator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3540,7 +3295,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{38}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StoreStatus) GetStore() *StoreRecord {
@@ -3623,7 +3378,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[39]
+	mi := &file_cutwater_coordinator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3635,7 +3390,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[39]
+	mi := &file_cutwater_coordinator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3648,7 +3403,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{39}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ShardStatus) GetReport() *ShardReport {
@@ -3682,12 +3437,12 @@ type CoordinatorState struct {
 	Shards           []*ShardDescriptor `protobuf:"bytes,9,rep,name=shards,proto3" json:"shards,omitempty"`
 	// By shard ID.
 	ShardCommits map[uint64]*ShardCommit `protobuf:"bytes,210,rep,name=shard_commits,json=shardCommits,proto3" json:"shard_commits,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Unset in a cluster's first group.
+	// Set if v0.5.0 or earlier has rebuilt the group.
 	Rebuild *Rebuild `protobuf:"bytes,41,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
+	// A recovery has created the cluster, which has not served yet.
+	IsRecovering bool `protobuf:"varint,43,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	// As in History.
 	HistoryStartTimestamp uint64 `protobuf:"varint,42,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
-	// The timestamp of the last restore that has imported every chunk.
-	ImportedRestoreTimestamp uint64 `protobuf:"varint,250,opt,name=imported_restore_timestamp,json=importedRestoreTimestamp,proto3" json:"imported_restore_timestamp,omitempty"`
 	// The latest timelines of the current history, oldest first.
 	Timelines []*Timeline `protobuf:"bytes,243,rep,name=timelines,proto3" json:"timelines,omitempty"`
 	// Oldest first. Unlike the other messages here, they are modified.
@@ -3714,7 +3469,7 @@ type CoordinatorState struct {
 
 func (x *CoordinatorState) Reset() {
 	*x = CoordinatorState{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[40]
+	mi := &file_cutwater_coordinator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3726,7 +3481,7 @@ func (x *CoordinatorState) String() string {
 func (*CoordinatorState) ProtoMessage() {}
 
 func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[40]
+	mi := &file_cutwater_coordinator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3739,7 +3494,7 @@ func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorState.ProtoReflect.Descriptor instead.
 func (*CoordinatorState) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{40}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CoordinatorState) GetAppliedTerm() uint64 {
@@ -3826,16 +3581,16 @@ func (x *CoordinatorState) GetRebuild() *Rebuild {
 	return nil
 }
 
+func (x *CoordinatorState) GetIsRecovering() bool {
+	if x != nil {
+		return x.IsRecovering
+	}
+	return false
+}
+
 func (x *CoordinatorState) GetHistoryStartTimestamp() uint64 {
 	if x != nil {
 		return x.HistoryStartTimestamp
-	}
-	return 0
-}
-
-func (x *CoordinatorState) GetImportedRestoreTimestamp() uint64 {
-	if x != nil {
-		return x.ImportedRestoreTimestamp
 	}
 	return 0
 }
@@ -3946,7 +3701,7 @@ type CollectorState struct {
 
 func (x *CollectorState) Reset() {
 	*x = CollectorState{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[41]
+	mi := &file_cutwater_coordinator_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3958,7 +3713,7 @@ func (x *CollectorState) String() string {
 func (*CollectorState) ProtoMessage() {}
 
 func (x *CollectorState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[41]
+	mi := &file_cutwater_coordinator_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3971,7 +3726,7 @@ func (x *CollectorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectorState.ProtoReflect.Descriptor instead.
 func (*CollectorState) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{41}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CollectorState) GetElapsedNs() int64 {
@@ -4044,7 +3799,7 @@ func (x *CollectorState) GetInheritedLeases() []*PinRequest {
 	return nil
 }
 
-// Rebuild describes a group that replaces one that lost its quorum. It is stored on disk.
+// Rebuild describes a group with which v0.5.0 or earlier has replaced one that lost its quorum. It is stored on disk.
 type Rebuild struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The stores' cluster. Both fields are zero until a store has reported.
@@ -4063,7 +3818,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[42]
+	mi := &file_cutwater_coordinator_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4075,7 +3830,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[42]
+	mi := &file_cutwater_coordinator_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4088,7 +3843,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{42}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Rebuild) GetClusterId() uint64 {
@@ -4137,12 +3892,14 @@ type CoordinatorCommand struct {
 	Commits          *RegisterCommitsRequest `protobuf:"bytes,210,opt,name=commits,proto3" json:"commits,omitempty"`
 	// Sets ShardCommit.is_complete for the positions in commits, and for the allocated shard ID.
 	// Unset in entries from before protocol version 6, whose leaders registered only some commits.
-	CompletesShardCommits    bool     `protobuf:"varint,211,opt,name=completes_shard_commits,json=completesShardCommits,proto3" json:"completes_shard_commits,omitempty"`
-	Rebuild                  *Rebuild `protobuf:"bytes,41,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
-	TimestampLimit           uint64   `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
-	RequestedTimestampLimit  uint64   `protobuf:"varint,122,opt,name=requested_timestamp_limit,json=requestedTimestampLimit,proto3" json:"requested_timestamp_limit,omitempty"`
-	HistoryStartTimestamp    uint64   `protobuf:"varint,42,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
-	ImportedRestoreTimestamp uint64   `protobuf:"varint,250,opt,name=imported_restore_timestamp,json=importedRestoreTimestamp,proto3" json:"imported_restore_timestamp,omitempty"`
+	CompletesShardCommits bool `protobuf:"varint,211,opt,name=completes_shard_commits,json=completesShardCommits,proto3" json:"completes_shard_commits,omitempty"`
+	// Only in entries of v0.5.0 and earlier.
+	Rebuild *Rebuild `protobuf:"bytes,41,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
+	// Clears CoordinatorState.is_recovering.
+	FinishesRecovery        bool   `protobuf:"varint,43,opt,name=finishes_recovery,json=finishesRecovery,proto3" json:"finishes_recovery,omitempty"`
+	TimestampLimit          uint64 `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
+	RequestedTimestampLimit uint64 `protobuf:"varint,122,opt,name=requested_timestamp_limit,json=requestedTimestampLimit,proto3" json:"requested_timestamp_limit,omitempty"`
+	HistoryStartTimestamp   uint64 `protobuf:"varint,42,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
 	// Is appended to CoordinatorState.timelines.
 	NewTimeline *Timeline `protobuf:"bytes,243,opt,name=new_timeline,json=newTimeline,proto3" json:"new_timeline,omitempty"`
 	// The request of RaiseCheckpoints.
@@ -4167,7 +3924,7 @@ type CoordinatorCommand struct {
 
 func (x *CoordinatorCommand) Reset() {
 	*x = CoordinatorCommand{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[43]
+	mi := &file_cutwater_coordinator_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4179,7 +3936,7 @@ func (x *CoordinatorCommand) String() string {
 func (*CoordinatorCommand) ProtoMessage() {}
 
 func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[43]
+	mi := &file_cutwater_coordinator_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4192,7 +3949,7 @@ func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorCommand.ProtoReflect.Descriptor instead.
 func (*CoordinatorCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{43}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CoordinatorCommand) GetTimestampCeiling() uint64 {
@@ -4251,6 +4008,13 @@ func (x *CoordinatorCommand) GetRebuild() *Rebuild {
 	return nil
 }
 
+func (x *CoordinatorCommand) GetFinishesRecovery() bool {
+	if x != nil {
+		return x.FinishesRecovery
+	}
+	return false
+}
+
 func (x *CoordinatorCommand) GetTimestampLimit() uint64 {
 	if x != nil {
 		return x.TimestampLimit
@@ -4268,13 +4032,6 @@ func (x *CoordinatorCommand) GetRequestedTimestampLimit() uint64 {
 func (x *CoordinatorCommand) GetHistoryStartTimestamp() uint64 {
 	if x != nil {
 		return x.HistoryStartTimestamp
-	}
-	return 0
-}
-
-func (x *CoordinatorCommand) GetImportedRestoreTimestamp() uint64 {
-	if x != nil {
-		return x.ImportedRestoreTimestamp
 	}
 	return 0
 }
@@ -4369,7 +4126,7 @@ type RowForecast struct {
 
 func (x *RowForecast) Reset() {
 	*x = RowForecast{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[44]
+	mi := &file_cutwater_coordinator_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4381,7 +4138,7 @@ func (x *RowForecast) String() string {
 func (*RowForecast) ProtoMessage() {}
 
 func (x *RowForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[44]
+	mi := &file_cutwater_coordinator_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4394,7 +4151,7 @@ func (x *RowForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowForecast.ProtoReflect.Descriptor instead.
 func (*RowForecast) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{44}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RowForecast) GetLoadRows() [][]byte {
@@ -4423,7 +4180,7 @@ type ForecastStatus struct {
 
 func (x *ForecastStatus) Reset() {
 	*x = ForecastStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[45]
+	mi := &file_cutwater_coordinator_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4435,7 +4192,7 @@ func (x *ForecastStatus) String() string {
 func (*ForecastStatus) ProtoMessage() {}
 
 func (x *ForecastStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[45]
+	mi := &file_cutwater_coordinator_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4448,7 +4205,7 @@ func (x *ForecastStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastStatus.ProtoReflect.Descriptor instead.
 func (*ForecastStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{45}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ForecastStatus) GetStoreCount() uint32 {
@@ -4474,7 +4231,7 @@ type ShardIdList struct {
 
 func (x *ShardIdList) Reset() {
 	*x = ShardIdList{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[46]
+	mi := &file_cutwater_coordinator_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4486,7 +4243,7 @@ func (x *ShardIdList) String() string {
 func (*ShardIdList) ProtoMessage() {}
 
 func (x *ShardIdList) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[46]
+	mi := &file_cutwater_coordinator_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4499,7 +4256,7 @@ func (x *ShardIdList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardIdList.ProtoReflect.Descriptor instead.
 func (*ShardIdList) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{46}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ShardIdList) GetShardIds() []uint64 {
@@ -4520,7 +4277,7 @@ type StoreOutages struct {
 
 func (x *StoreOutages) Reset() {
 	*x = StoreOutages{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[47]
+	mi := &file_cutwater_coordinator_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4532,7 +4289,7 @@ func (x *StoreOutages) String() string {
 func (*StoreOutages) ProtoMessage() {}
 
 func (x *StoreOutages) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[47]
+	mi := &file_cutwater_coordinator_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4545,7 +4302,7 @@ func (x *StoreOutages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreOutages.ProtoReflect.Descriptor instead.
 func (*StoreOutages) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{47}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *StoreOutages) GetDurationsMs() map[uint64]int64 {
@@ -4567,7 +4324,7 @@ type CollectorState_Sample struct {
 
 func (x *CollectorState_Sample) Reset() {
 	*x = CollectorState_Sample{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[59]
+	mi := &file_cutwater_coordinator_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4579,7 +4336,7 @@ func (x *CollectorState_Sample) String() string {
 func (*CollectorState_Sample) ProtoMessage() {}
 
 func (x *CollectorState_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[59]
+	mi := &file_cutwater_coordinator_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4592,7 +4349,7 @@ func (x *CollectorState_Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectorState_Sample.ProtoReflect.Descriptor instead.
 func (*CollectorState_Sample) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{41, 0}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{39, 0}
 }
 
 func (x *CollectorState_Sample) GetElapsedNs() int64 {
@@ -4633,7 +4390,7 @@ type CollectorState_Feed struct {
 
 func (x *CollectorState_Feed) Reset() {
 	*x = CollectorState_Feed{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[60]
+	mi := &file_cutwater_coordinator_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4645,7 +4402,7 @@ func (x *CollectorState_Feed) String() string {
 func (*CollectorState_Feed) ProtoMessage() {}
 
 func (x *CollectorState_Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[60]
+	mi := &file_cutwater_coordinator_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4658,7 +4415,7 @@ func (x *CollectorState_Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectorState_Feed.ProtoReflect.Descriptor instead.
 func (*CollectorState_Feed) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{41, 1}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{39, 1}
 }
 
 func (x *CollectorState_Feed) GetName() string {
@@ -4715,7 +4472,7 @@ var File_cutwater_coordinator_proto protoreflect.FileDescriptor
 const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x1ecutwater/commit_registry.proto\x1a\x13cutwater/feed.proto\x1a\x13cutwater/link.proto\x1a\x19cutwater/operations.proto\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\x1a\x18cutwater/timestamp.proto\"\a\n" +
-	"\x05Empty\"\xef\a\n" +
+	"\x05Empty\"\xf0\x06\n" +
 	"\x10IdentifyResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -4723,20 +4480,16 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x10founder_node_ids\x18\x03 \x03(\x06R\x0efounderNodeIds\x12,\n" +
 	"\x05usage\x18\n" +
 	" \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x12\x19\n" +
-	"\bis_ready\x18( \x01(\bR\aisReady\x12\x1d\n" +
-	"\n" +
-	"is_rebuilt\x18) \x01(\bR\tisRebuilt\x12=\n" +
+	"\bis_ready\x18( \x01(\bR\aisReady\x12=\n" +
 	"\x0erecovery_waits\x18Z \x03(\v2\x16.cutwater.RecoveryWaitR\rrecoveryWaits\x12(\n" +
 	"\x10store_cluster_id\x18y \x01(\x06R\x0estoreClusterId\x12&\n" +
 	"\x0epeer_addresses\x18\x82\x01 \x03(\tR\rpeerAddresses\x12 \n" +
 	"\vstall_cause\x18\xaa\x01 \x01(\tR\n" +
-	"stallCause\x12/\n" +
-	"\x13rebuild_store_count\x18\xab\x01 \x01(\rR\x11rebuildStoreCount\x120\n" +
+	"stallCause\x120\n" +
 	"\x14quorum_round_trip_ms\x18\xbe\x01 \x01(\rR\x11quorumRoundTripMs\x12`\n" +
 	"\x13poll_round_trips_ms\x18\xbf\x01 \x03(\v20.cutwater.IdentifyResponse.PollRoundTripsMsEntryR\x10pollRoundTripsMs\x12-\n" +
 	"\x12is_timeline_proven\x18\xac\x02 \x01(\bR\x10isTimelineProven\x12/\n" +
-	"\x13is_replica_starting\x18\xad\x02 \x01(\bR\x11isReplicaStarting\x12-\n" +
-	"\x12rebuild_cluster_id\x18\xae\x02 \x01(\x06R\x10rebuildClusterId\x12$\n" +
+	"\x13is_replica_starting\x18\xad\x02 \x01(\bR\x11isReplicaStarting\x12$\n" +
 	"\rapplied_index\x18\xe6\x01 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\x12&\n" +
 	"\x0efailure_domain\x18\x91\x03 \x01(\tR\rfailureDomain\x12\"\n" +
@@ -4757,7 +4510,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x0ffile_read_count\x18\a \x01(\x03R\rfileReadCount\x12&\n" +
 	"\x0fdisk_bytes_read\x18\b \x01(\x03R\rdiskBytesRead\x12%\n" +
 	"\x0eresident_bytes\x18\t \x01(\x03R\rresidentBytes\x12&\n" +
-	"\x05build\x18\x90\x03 \x01(\v2\x0f.cutwater.BuildR\x05build\"\xd6\x02\n" +
+	"\x05build\x18\x90\x03 \x01(\v2\x0f.cutwater.BuildR\x05build\"\xba\x02\n" +
 	"\vStoreRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -4767,31 +4520,28 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"isDraining\x12\x17\n" +
 	"\ais_lost\x18\x06 \x01(\bR\x06isLost\x12\x1b\n" +
 	"\tis_fenced\x18( \x01(\bR\bisFenced\x12-\n" +
-	"\x13has_no_pending_move\x18x \x01(\bR\x10hasNoPendingMove\x12\"\n" +
-	"\fname_version\x18\xac\x02 \x01(\x04R\vnameVersion\x12/\n" +
-	"\x13min_timestamp_limit\x18\xad\x02 \x01(\x04R\x11minTimestampLimit\"\xa5\x04\n" +
+	"\x13has_no_pending_move\x18x \x01(\bR\x10hasNoPendingMove\x12/\n" +
+	"\x13min_timestamp_limit\x18\xad\x02 \x01(\x04R\x11minTimestampLimitJ\x06\b\xac\x02\x10\xad\x02\"\xb2\x04\n" +
 	"\bBarriers\x12'\n" +
-	"\x0ftimestamp_limit\x18\x01 \x01(\x04R\x0etimestampLimit\x12&\n" +
+	"\x0ftimestamp_limit\x18\x01 \x01(\x04R\x0etimestampLimit\x126\n" +
+	"\x17history_start_timestamp\x18\x04 \x01(\x04R\x15historyStartTimestamp\x12&\n" +
 	"\x0ffenced_node_ids\x18\x02 \x03(\x06R\rfencedNodeIds\x12-\n" +
 	"\x06stores\x18\x03 \x03(\v2\x15.cutwater.StoreRecordR\x06stores\x12H\n" +
 	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\x12Q\n" +
 	"\x14coordinator_position\x18\xdc\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12E\n" +
-	"\x10rebuild_attempts\x18\xdd\x01 \x01(\v2\x19.cutwater.RebuildAttemptsR\x0frebuildAttempts\x121\n" +
-	"\x14rejected_cluster_ids\x18\xde\x01 \x03(\x06R\x12rejectedClusterIds\x12E\n" +
+	"\x10rebuild_attempts\x18\xdd\x01 \x01(\v2\x19.cutwater.RebuildAttemptsR\x0frebuildAttempts\x12E\n" +
 	"\x10finished_rebuild\x18\xdf\x01 \x01(\v2\x19.cutwater.FinishedRebuildR\x0ffinishedRebuild\x12;\n" +
-	"\rrebuild_joins\x18\xe0\x01 \x03(\v2\x15.cutwater.RebuildJoinR\frebuildJoins\"V\n" +
+	"\rrebuild_joins\x18\xe0\x01 \x03(\v2\x15.cutwater.RebuildJoinR\frebuildJoinsJ\x06\b\xde\x01\x10\xdf\x01\"C\n" +
 	"\vRebuildJoin\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x17\n" +
-	"\alog_end\x18\x03 \x01(\x04R\x06logEnd\"\x7f\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02idJ\x04\b\x03\x10\x04\"j\n" +
 	"\x0fFinishedRebuild\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\x12\x19\n" +
-	"\bnode_ids\x18\x02 \x03(\x06R\anodeIds\x121\n" +
-	"\acutoffs\x18\x03 \x03(\v2\x17.cutwater.HistoryCutoffR\acutoffs\"\xe7\x02\n" +
+	"generation\x121\n" +
+	"\acutoffs\x18\x03 \x03(\v2\x17.cutwater.HistoryCutoffR\acutoffsJ\x04\b\x02\x10\x03\"\xe7\x02\n" +
 	"\rHistoryCutoff\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -4806,10 +4556,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12/\n" +
 	"\x05value\x18\x02 \x01(\v2\x19.cutwater.RebuildJoinListR\x05value:\x028\x01J\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\">\n" +
 	"\x0fRebuildJoinList\x12+\n" +
-	"\x05joins\x18\x01 \x03(\v2\x15.cutwater.RebuildJoinR\x05joins\"o\n" +
-	"\x0fRebuildAttempts\x12*\n" +
-	"\x11started_group_ids\x18\x01 \x03(\x06R\x0fstartedGroupIds\x120\n" +
-	"\x14superseded_group_ids\x18\x02 \x03(\x06R\x12supersededGroupIds\"T\n" +
+	"\x05joins\x18\x01 \x03(\v2\x15.cutwater.RebuildJoinR\x05joins\"I\n" +
+	"\x0fRebuildAttempts\x120\n" +
+	"\x14superseded_group_ids\x18\x02 \x03(\x06R\x12supersededGroupIdsJ\x04\b\x01\x10\x02\"T\n" +
 	"\tDirectory\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
 	"\x06stores\x18\x02 \x03(\v2\x15.cutwater.StoreRecordR\x06stores\"n\n" +
@@ -4867,7 +4616,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x14deletion_spare_bytes\x18\x03 \x01(\x03R\x12deletionSpareBytes\x12!\n" +
 	"\fleader_count\x18\x04 \x01(\x03R\vleaderCount\x12#\n" +
 	"\rbacklog_bytes\x18\x05 \x01(\x03R\fbacklogBytes\x120\n" +
-	"\x14is_indexing_rejected\x18\x06 \x01(\bR\x12isIndexingRejected\"\x8c\x10\n" +
+	"\x14is_indexing_rejected\x18\x06 \x01(\bR\x12isIndexingRejected\"\xf5\x0e\n" +
 	"\x10HeartbeatRequest\x12Q\n" +
 	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
 	"\n" +
@@ -4893,15 +4642,11 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x0elast_timestamp\x18) \x01(\x04R\rlastTimestamp\x12=\n" +
 	"\x0erecovery_waits\x18Z \x03(\v2\x16.cutwater.RecoveryWaitR\rrecoveryWaits\x12(\n" +
 	"\x04disk\x18! \x01(\v2\x14.cutwater.DiskStatusR\x04disk\x12.\n" +
-	"\bbarriers\x18x \x01(\v2\x12.cutwater.BarriersR\bbarriers\x12\x17\n" +
-	"\alog_end\x18z \x01(\x04R\x06logEnd\x12*\n" +
-	"\x11has_accepted_loss\x18{ \x01(\bR\x0fhasAcceptedLoss\x12&\n" +
-	"\x0fhas_lost_writes\x18| \x01(\bR\rhasLostWrites\x12\x1e\n" +
+	"\bbarriers\x18x \x01(\v2\x12.cutwater.BarriersR\bbarriers\x12\x1e\n" +
 	"\n" +
 	"safe_point\x18\xa0\x01 \x01(\x04R\tsafePoint\x12H\n" +
 	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\x12+\n" +
-	"\x11former_slow_cause\x18\xd8\x04 \x01(\tR\x0fformerSlowCause\x12(\n" +
-	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\x12[\n" +
+	"\x11former_slow_cause\x18\xd8\x04 \x01(\tR\x0fformerSlowCause\x12[\n" +
 	"\x10shard_watermarks\x18\x91\x03 \x03(\v2/.cutwater.HeartbeatRequest.ShardWatermarksEntryR\x0fshardWatermarks\x12)\n" +
 	"\x10watermark_age_ms\x18\x92\x03 \x01(\x03R\x0ewatermarkAgeMs\x12Z\n" +
 	"\x11max_shard_lags_ms\x18\x93\x03 \x03(\v2..cutwater.HeartbeatRequest.MaxShardLagsMsEntryR\x0emaxShardLagsMs\x12 \n" +
@@ -4923,10 +4668,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aW\n" +
 	"\x12LaggingVotersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12+\n" +
-	"\x05value\x18\x02 \x01(\v2\x15.cutwater.ShardIdListR\x05value:\x028\x01J\x04\by\x10z\"\xff\a\n" +
-	"\x11HeartbeatResponse\x121\n" +
-	"\x14rejected_cluster_ids\x18\xb6\x06 \x03(\x06R\x12rejectedClusterIds\x12E\n" +
-	"\x10rebuild_attempts\x18\xdd\x01 \x01(\v2\x19.cutwater.RebuildAttemptsR\x0frebuildAttempts\x12Q\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.cutwater.ShardIdListR\x05value:\x028\x01J\x04\by\x10z\"\xd1\x06\n" +
+	"\x11HeartbeatResponse\x12Q\n" +
 	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -4943,8 +4686,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x14unavailable_node_ids\x18H \x03(\x06R\x12unavailableNodeIds\x12\x1e\n" +
 	"\n" +
 	"generation\x18( \x01(\x04R\n" +
-	"generation\x122\n" +
-	"\acutoffs\x18\xdf\x01 \x03(\v2\x17.cutwater.HistoryCutoffR\acutoffs\x12'\n" +
+	"generation\x12'\n" +
 	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x12H\n" +
 	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\x12(\n" +
 	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\x123\n" +
@@ -5000,14 +4742,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\ais_lost\x18\x02 \x01(\bR\x06isLost\"0\n" +
 	"\x10AdmitMoveRequest\x12\x1c\n" +
 	"\n" +
-	"to_node_id\x18\x01 \x01(\x06R\btoNodeId\"/\n" +
-	"\x12FenceStoresRequest\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\x06R\anodeIds\"3\n" +
-	"\x13FenceStoresResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"k\n" +
+	"to_node_id\x18\x01 \x01(\x06R\btoNodeId\"E\n" +
 	"\x10RegisteredShards\x121\n" +
-	"\x06shards\x18\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards\x12$\n" +
-	"\x0esender_node_id\x18\x02 \x01(\x06R\fsenderNodeId\"\x88\x01\n" +
+	"\x06shards\x18\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards\"\x88\x01\n" +
 	"\x0ePeerMembership\x124\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x14.cutwater.MembershipR\n" +
@@ -5031,7 +4768,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\fwaiting_node\x18\x01 \x01(\tR\vwaitingNode\x12!\n" +
 	"\fmissing_node\x18\x02 \x01(\tR\vmissingNode\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\x16\n" +
-	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\xe9\x06\n" +
+	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\x84\x06\n" +
 	"\rClusterStatus\x12?\n" +
 	"\fcoordinators\x18\x01 \x03(\v2\x1b.cutwater.CoordinatorStatusR\fcoordinators\x12-\n" +
 	"\x06stores\x18\x02 \x03(\v2\x15.cutwater.StoreStatusR\x06stores\x12-\n" +
@@ -5046,13 +4783,11 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"linkFaults\x12+\n" +
 	"\ahistory\x18* \x01(\v2\x11.cutwater.HistoryR\ahistory\x12\"\n" +
 	"\ris_leader_new\x18+ \x01(\bR\visLeaderNew\x12L\n" +
-	"\x16coordinator_membership\x18\xac\x02 \x01(\v2\x14.cutwater.MembershipR\x15coordinatorMembership\x12=\n" +
-	"\x1aimported_restore_timestamp\x18\xfa\x01 \x01(\x04R\x18importedRestoreTimestamp\x12M\n" +
+	"\x16coordinator_membership\x18\xac\x02 \x01(\v2\x14.cutwater.MembershipR\x15coordinatorMembership\x12M\n" +
 	"\x13maintenance_windows\x18\x90\x03 \x03(\v2\x1b.cutwater.MaintenanceWindowR\x12maintenanceWindows\x124\n" +
 	"\bgateways\x18\x91\x03 \x03(\v2\x17.cutwater.GatewayReportR\bgateways\x12-\n" +
 	"\x12timestamp_delay_ms\x18\xc8\x06 \x01(\x03R\x10timestampDelayMs\x12$\n" +
-	"\rreplica_count\x18\xc9\x06 \x01(\rR\freplicaCount\x12$\n" +
-	"\ris_rebuilding\x18\xca\x06 \x01(\bR\fisRebuilding\"\xcf\x01\n" +
+	"\rreplica_count\x18\xc9\x06 \x01(\rR\freplicaCount\"\xcf\x01\n" +
 	"\fWorkerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bobserver\x18\x02 \x01(\tR\bobserver\x12\x1f\n" +
@@ -5090,7 +4825,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"b\n" +
 	"\vShardStatus\x12-\n" +
 	"\x06report\x18\x01 \x01(\v2\x15.cutwater.ShardReportR\x06report\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xc3\v\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xb1\v\n" +
 	"\x10CoordinatorState\x12!\n" +
 	"\fapplied_term\x18\x01 \x01(\x04R\vappliedTerm\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12*\n" +
@@ -5106,9 +4841,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"firstShard\x121\n" +
 	"\x06shards\x18\t \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards\x12R\n" +
 	"\rshard_commits\x18\xd2\x01 \x03(\v2,.cutwater.CoordinatorState.ShardCommitsEntryR\fshardCommits\x12+\n" +
-	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x126\n" +
-	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x12=\n" +
-	"\x1aimported_restore_timestamp\x18\xfa\x01 \x01(\x04R\x18importedRestoreTimestamp\x121\n" +
+	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x12#\n" +
+	"\ris_recovering\x18+ \x01(\bR\fisRecovering\x126\n" +
+	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x121\n" +
 	"\ttimelines\x18\xf3\x01 \x03(\v2\x12.cutwater.TimelineR\ttimelines\x12;\n" +
 	"\rlegacy_epochs\x18\xf0\x01 \x03(\v2\x15.cutwater.LegacyEpochR\flegacyEpochs\x12D\n" +
 	"\x12last_term_commands\x18\x8e\x02 \x03(\v2\x15.cutwater.TermCommandR\x10lastTermCommands\x12'\n" +
@@ -5122,7 +4857,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\rstore_outages\x18\xc8\x06 \x01(\v2\x16.cutwater.StoreOutagesR\fstoreOutages\x1aV\n" +
 	"\x11ShardCommitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12+\n" +
-	"\x05value\x18\x02 \x01(\v2\x15.cutwater.ShardCommitR\x05value:\x028\x01J\x04\b(\x10)J\x04\bZ\x10[J\x06\b\xf2\x01\x10\xf3\x01\"\xbd\x06\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.cutwater.ShardCommitR\x05value:\x028\x01J\x04\b(\x10)J\x04\bZ\x10[J\x06\b\xfa\x01\x10\xfb\x01J\x06\b\xf2\x01\x10\xf3\x01\"\xbd\x06\n" +
 	"\x0eCollectorState\x12\x1d\n" +
 	"\n" +
 	"elapsed_ns\x18\x01 \x01(\x03R\telapsedNs\x129\n" +
@@ -5159,7 +4894,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
 	"isComplete\x12/\n" +
 	"\x13replaced_generation\x18\x04 \x01(\x04R\x12replacedGeneration\x121\n" +
-	"\acutoffs\x18\x05 \x03(\v2\x17.cutwater.HistoryCutoffR\acutoffs\"\xfb\t\n" +
+	"\acutoffs\x18\x05 \x03(\v2\x17.cutwater.HistoryCutoffR\acutoffs\"\xf1\t\n" +
 	"\x12CoordinatorCommand\x12+\n" +
 	"\x11timestamp_ceiling\x18\x01 \x01(\x04R\x10timestampCeiling\x12,\n" +
 	"\x12allocates_shard_id\x18\x02 \x01(\bR\x10allocatesShardId\x12-\n" +
@@ -5169,11 +4904,11 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x06shards\x18\x05 \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards\x12;\n" +
 	"\acommits\x18\xd2\x01 \x01(\v2 .cutwater.RegisterCommitsRequestR\acommits\x127\n" +
 	"\x17completes_shard_commits\x18\xd3\x01 \x01(\bR\x15completesShardCommits\x12+\n" +
-	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x12'\n" +
+	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x12+\n" +
+	"\x11finishes_recovery\x18+ \x01(\bR\x10finishesRecovery\x12'\n" +
 	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x12:\n" +
 	"\x19requested_timestamp_limit\x18z \x01(\x04R\x17requestedTimestampLimit\x126\n" +
-	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x12=\n" +
-	"\x1aimported_restore_timestamp\x18\xfa\x01 \x01(\x04R\x18importedRestoreTimestamp\x126\n" +
+	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x126\n" +
 	"\fnew_timeline\x18\xf3\x01 \x01(\v2\x12.cutwater.TimelineR\vnewTimeline\x125\n" +
 	"\vcheckpoints\x18\xf4\x01 \x01(\v2\x12.cutwater.TimelineR\vcheckpoints\x129\n" +
 	"\flegacy_epoch\x18\xf0\x01 \x01(\v2\x15.cutwater.LegacyEpochR\vlegacyEpoch\x12,\n" +
@@ -5184,7 +4919,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\x12K\n" +
 	"\x12maintenance_window\x18\x91\x03 \x01(\v2\x1b.cutwater.MaintenanceWindowR\x11maintenanceWindow\x120\n" +
 	"\tevent_log\x18\x92\x03 \x01(\v2\x12.cutwater.EventLogR\beventLog\x12<\n" +
-	"\rstore_outages\x18\xc8\x06 \x01(\v2\x16.cutwater.StoreOutagesR\fstoreOutagesJ\x04\b(\x10)J\x04\bZ\x10[J\x06\b\xf2\x01\x10\xf3\x01\"G\n" +
+	"\rstore_outages\x18\xc8\x06 \x01(\v2\x16.cutwater.StoreOutagesR\fstoreOutagesJ\x04\b(\x10)J\x04\bZ\x10[J\x06\b\xfa\x01\x10\xfb\x01J\x06\b\xf2\x01\x10\xf3\x01\"G\n" +
 	"\vRowForecast\x12\x1b\n" +
 	"\tload_rows\x18\x01 \x03(\fR\bloadRows\x12\x1b\n" +
 	"\tbyte_rows\x18\x02 \x03(\fR\bbyteRows\"W\n" +
@@ -5198,7 +4933,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\fdurations_ms\x18\x01 \x03(\v2'.cutwater.StoreOutages.DurationsMsEntryR\vdurationsMs\x1a>\n" +
 	"\x10DurationsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x012\xa6\x0e\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x012\xda\r\n" +
 	"\vCoordinator\x127\n" +
 	"\bIdentify\x12\x0f.cutwater.Empty\x1a\x1a.cutwater.IdentifyResponse\x12Q\n" +
 	"\x12AllocateTimestamps\x12\x1a.cutwater.TimestampRequest\x1a\x1b.cutwater.TimestampResponse(\x010\x01\x12M\n" +
@@ -5213,8 +4948,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x10RaiseCheckpoints\x12\x12.cutwater.Timeline\x1a\x0f.cutwater.Empty\x12h\n" +
 	"\x15CheckLegacyCheckpoint\x12&.cutwater.CheckLegacyCheckpointRequest\x1a'.cutwater.CheckLegacyCheckpointResponse\x12>\n" +
 	"\fStartHistory\x12\x1d.cutwater.StartHistoryRequest\x1a\x0f.cutwater.Empty\x12<\n" +
-	"\vRetireStore\x12\x1c.cutwater.RetireStoreRequest\x1a\x0f.cutwater.Empty\x12J\n" +
-	"\vFenceStores\x12\x1c.cutwater.FenceStoresRequest\x1a\x1d.cutwater.FenceStoresResponse\x128\n" +
+	"\vRetireStore\x12\x1c.cutwater.RetireStoreRequest\x1a\x0f.cutwater.Empty\x128\n" +
 	"\tAdmitMove\x12\x1a.cutwater.AdmitMoveRequest\x1a\x0f.cutwater.Empty\x12V\n" +
 	"\x0fRegisterCommits\x12 .cutwater.RegisterCommitsRequest\x1a!.cutwater.RegisterCommitsResponse\x12H\n" +
 	"\x0eRegisterShards\x12\x1a.cutwater.RegisteredShards\x1a\x1a.cutwater.RegisteredShards\x12>\n" +
@@ -5242,7 +4976,7 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_cutwater_coordinator_proto_goTypes = []any{
 	(DiskStatus_Level)(0),                 // 0: cutwater.DiskStatus.Level
 	(*Empty)(nil),                         // 1: cutwater.Empty
@@ -5272,233 +5006,227 @@ var file_cutwater_coordinator_proto_goTypes = []any{
 	(*StartHistoryRequest)(nil),           // 25: cutwater.StartHistoryRequest
 	(*RetireStoreRequest)(nil),            // 26: cutwater.RetireStoreRequest
 	(*AdmitMoveRequest)(nil),              // 27: cutwater.AdmitMoveRequest
-	(*FenceStoresRequest)(nil),            // 28: cutwater.FenceStoresRequest
-	(*FenceStoresResponse)(nil),           // 29: cutwater.FenceStoresResponse
-	(*RegisteredShards)(nil),              // 30: cutwater.RegisteredShards
-	(*PeerMembership)(nil),                // 31: cutwater.PeerMembership
-	(*IncarnationRequest)(nil),            // 32: cutwater.IncarnationRequest
-	(*IncarnationResponse)(nil),           // 33: cutwater.IncarnationResponse
-	(*PeerIncarnations)(nil),              // 34: cutwater.PeerIncarnations
-	(*RecoveryWait)(nil),                  // 35: cutwater.RecoveryWait
-	(*ClusterStatus)(nil),                 // 36: cutwater.ClusterStatus
-	(*WorkerStatus)(nil),                  // 37: cutwater.WorkerStatus
-	(*CoordinatorStatus)(nil),             // 38: cutwater.CoordinatorStatus
-	(*StoreStatus)(nil),                   // 39: cutwater.StoreStatus
-	(*ShardStatus)(nil),                   // 40: cutwater.ShardStatus
-	(*CoordinatorState)(nil),              // 41: cutwater.CoordinatorState
-	(*CollectorState)(nil),                // 42: cutwater.CollectorState
-	(*Rebuild)(nil),                       // 43: cutwater.Rebuild
-	(*CoordinatorCommand)(nil),            // 44: cutwater.CoordinatorCommand
-	(*RowForecast)(nil),                   // 45: cutwater.RowForecast
-	(*ForecastStatus)(nil),                // 46: cutwater.ForecastStatus
-	(*ShardIdList)(nil),                   // 47: cutwater.ShardIdList
-	(*StoreOutages)(nil),                  // 48: cutwater.StoreOutages
-	nil,                                   // 49: cutwater.IdentifyResponse.PollRoundTripsMsEntry
-	nil,                                   // 50: cutwater.HistoryCutoff.TimestampLimitsEntry
-	nil,                                   // 51: cutwater.HistoryCutoff.JoinsEntry
-	nil,                                   // 52: cutwater.HeartbeatRequest.EventsEntry
-	nil,                                   // 53: cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	nil,                                   // 54: cutwater.HeartbeatRequest.ShardWatermarksEntry
-	nil,                                   // 55: cutwater.HeartbeatRequest.MaxShardLagsMsEntry
-	nil,                                   // 56: cutwater.HeartbeatRequest.LaggingVotersEntry
-	nil,                                   // 57: cutwater.PeerIncarnations.IncarnationsEntry
-	nil,                                   // 58: cutwater.StoreStatus.EventsEntry
-	nil,                                   // 59: cutwater.CoordinatorState.ShardCommitsEntry
-	(*CollectorState_Sample)(nil),         // 60: cutwater.CollectorState.Sample
-	(*CollectorState_Feed)(nil),           // 61: cutwater.CollectorState.Feed
-	nil,                                   // 62: cutwater.StoreOutages.DurationsMsEntry
-	(*Build)(nil),                         // 63: cutwater.Build
-	(*CoordinatorGroup)(nil),              // 64: cutwater.CoordinatorGroup
-	(*CoordinatorPosition)(nil),           // 65: cutwater.CoordinatorPosition
-	(*ShardLocation)(nil),                 // 66: cutwater.ShardLocation
-	(*History)(nil),                       // 67: cutwater.History
-	(*ShardDescriptor)(nil),               // 68: cutwater.ShardDescriptor
-	(*Membership)(nil),                    // 69: cutwater.Membership
-	(*FeedStatus)(nil),                    // 70: cutwater.FeedStatus
-	(*LinkFault)(nil),                     // 71: cutwater.LinkFault
-	(*MaintenanceWindow)(nil),             // 72: cutwater.MaintenanceWindow
-	(*GatewayReport)(nil),                 // 73: cutwater.GatewayReport
-	(*Timeline)(nil),                      // 74: cutwater.Timeline
-	(*LegacyEpoch)(nil),                   // 75: cutwater.LegacyEpoch
-	(*TermCommand)(nil),                   // 76: cutwater.TermCommand
-	(*EventLog)(nil),                      // 77: cutwater.EventLog
-	(*RegisterCommitsRequest)(nil),        // 78: cutwater.RegisterCommitsRequest
-	(*ShardCommit)(nil),                   // 79: cutwater.ShardCommit
-	(*TimestampRequest)(nil),              // 80: cutwater.TimestampRequest
-	(*FeedRequest)(nil),                   // 81: cutwater.FeedRequest
-	(*CheckLegacyCheckpointRequest)(nil),  // 82: cutwater.CheckLegacyCheckpointRequest
-	(*LinkReport)(nil),                    // 83: cutwater.LinkReport
-	(*MaintenanceRequest)(nil),            // 84: cutwater.MaintenanceRequest
-	(*Event)(nil),                         // 85: cutwater.Event
-	(*ListEventsRequest)(nil),             // 86: cutwater.ListEventsRequest
-	(*TimestampResponse)(nil),             // 87: cutwater.TimestampResponse
-	(*FeedResponse)(nil),                  // 88: cutwater.FeedResponse
-	(*CheckLegacyCheckpointResponse)(nil), // 89: cutwater.CheckLegacyCheckpointResponse
-	(*RegisterCommitsResponse)(nil),       // 90: cutwater.RegisterCommitsResponse
+	(*RegisteredShards)(nil),              // 28: cutwater.RegisteredShards
+	(*PeerMembership)(nil),                // 29: cutwater.PeerMembership
+	(*IncarnationRequest)(nil),            // 30: cutwater.IncarnationRequest
+	(*IncarnationResponse)(nil),           // 31: cutwater.IncarnationResponse
+	(*PeerIncarnations)(nil),              // 32: cutwater.PeerIncarnations
+	(*RecoveryWait)(nil),                  // 33: cutwater.RecoveryWait
+	(*ClusterStatus)(nil),                 // 34: cutwater.ClusterStatus
+	(*WorkerStatus)(nil),                  // 35: cutwater.WorkerStatus
+	(*CoordinatorStatus)(nil),             // 36: cutwater.CoordinatorStatus
+	(*StoreStatus)(nil),                   // 37: cutwater.StoreStatus
+	(*ShardStatus)(nil),                   // 38: cutwater.ShardStatus
+	(*CoordinatorState)(nil),              // 39: cutwater.CoordinatorState
+	(*CollectorState)(nil),                // 40: cutwater.CollectorState
+	(*Rebuild)(nil),                       // 41: cutwater.Rebuild
+	(*CoordinatorCommand)(nil),            // 42: cutwater.CoordinatorCommand
+	(*RowForecast)(nil),                   // 43: cutwater.RowForecast
+	(*ForecastStatus)(nil),                // 44: cutwater.ForecastStatus
+	(*ShardIdList)(nil),                   // 45: cutwater.ShardIdList
+	(*StoreOutages)(nil),                  // 46: cutwater.StoreOutages
+	nil,                                   // 47: cutwater.IdentifyResponse.PollRoundTripsMsEntry
+	nil,                                   // 48: cutwater.HistoryCutoff.TimestampLimitsEntry
+	nil,                                   // 49: cutwater.HistoryCutoff.JoinsEntry
+	nil,                                   // 50: cutwater.HeartbeatRequest.EventsEntry
+	nil,                                   // 51: cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	nil,                                   // 52: cutwater.HeartbeatRequest.ShardWatermarksEntry
+	nil,                                   // 53: cutwater.HeartbeatRequest.MaxShardLagsMsEntry
+	nil,                                   // 54: cutwater.HeartbeatRequest.LaggingVotersEntry
+	nil,                                   // 55: cutwater.PeerIncarnations.IncarnationsEntry
+	nil,                                   // 56: cutwater.StoreStatus.EventsEntry
+	nil,                                   // 57: cutwater.CoordinatorState.ShardCommitsEntry
+	(*CollectorState_Sample)(nil),         // 58: cutwater.CollectorState.Sample
+	(*CollectorState_Feed)(nil),           // 59: cutwater.CollectorState.Feed
+	nil,                                   // 60: cutwater.StoreOutages.DurationsMsEntry
+	(*Build)(nil),                         // 61: cutwater.Build
+	(*CoordinatorGroup)(nil),              // 62: cutwater.CoordinatorGroup
+	(*CoordinatorPosition)(nil),           // 63: cutwater.CoordinatorPosition
+	(*ShardLocation)(nil),                 // 64: cutwater.ShardLocation
+	(*History)(nil),                       // 65: cutwater.History
+	(*ShardDescriptor)(nil),               // 66: cutwater.ShardDescriptor
+	(*Membership)(nil),                    // 67: cutwater.Membership
+	(*FeedStatus)(nil),                    // 68: cutwater.FeedStatus
+	(*LinkFault)(nil),                     // 69: cutwater.LinkFault
+	(*MaintenanceWindow)(nil),             // 70: cutwater.MaintenanceWindow
+	(*GatewayReport)(nil),                 // 71: cutwater.GatewayReport
+	(*Timeline)(nil),                      // 72: cutwater.Timeline
+	(*LegacyEpoch)(nil),                   // 73: cutwater.LegacyEpoch
+	(*TermCommand)(nil),                   // 74: cutwater.TermCommand
+	(*EventLog)(nil),                      // 75: cutwater.EventLog
+	(*RegisterCommitsRequest)(nil),        // 76: cutwater.RegisterCommitsRequest
+	(*ShardCommit)(nil),                   // 77: cutwater.ShardCommit
+	(*TimestampRequest)(nil),              // 78: cutwater.TimestampRequest
+	(*FeedRequest)(nil),                   // 79: cutwater.FeedRequest
+	(*CheckLegacyCheckpointRequest)(nil),  // 80: cutwater.CheckLegacyCheckpointRequest
+	(*LinkReport)(nil),                    // 81: cutwater.LinkReport
+	(*MaintenanceRequest)(nil),            // 82: cutwater.MaintenanceRequest
+	(*Event)(nil),                         // 83: cutwater.Event
+	(*ListEventsRequest)(nil),             // 84: cutwater.ListEventsRequest
+	(*TimestampResponse)(nil),             // 85: cutwater.TimestampResponse
+	(*FeedResponse)(nil),                  // 86: cutwater.FeedResponse
+	(*CheckLegacyCheckpointResponse)(nil), // 87: cutwater.CheckLegacyCheckpointResponse
+	(*RegisterCommitsResponse)(nil),       // 88: cutwater.RegisterCommitsResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
 	3,   // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
-	35,  // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
-	49,  // 2: cutwater.IdentifyResponse.poll_round_trips_ms:type_name -> cutwater.IdentifyResponse.PollRoundTripsMsEntry
-	63,  // 3: cutwater.ProcessUsage.build:type_name -> cutwater.Build
+	33,  // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
+	47,  // 2: cutwater.IdentifyResponse.poll_round_trips_ms:type_name -> cutwater.IdentifyResponse.PollRoundTripsMsEntry
+	61,  // 3: cutwater.ProcessUsage.build:type_name -> cutwater.Build
 	4,   // 4: cutwater.Barriers.stores:type_name -> cutwater.StoreRecord
-	64,  // 5: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	65,  // 6: cutwater.Barriers.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	62,  // 5: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	63,  // 6: cutwater.Barriers.coordinator_position:type_name -> cutwater.CoordinatorPosition
 	10,  // 7: cutwater.Barriers.rebuild_attempts:type_name -> cutwater.RebuildAttempts
 	7,   // 8: cutwater.Barriers.finished_rebuild:type_name -> cutwater.FinishedRebuild
 	6,   // 9: cutwater.Barriers.rebuild_joins:type_name -> cutwater.RebuildJoin
 	8,   // 10: cutwater.FinishedRebuild.cutoffs:type_name -> cutwater.HistoryCutoff
-	50,  // 11: cutwater.HistoryCutoff.timestamp_limits:type_name -> cutwater.HistoryCutoff.TimestampLimitsEntry
-	51,  // 12: cutwater.HistoryCutoff.joins:type_name -> cutwater.HistoryCutoff.JoinsEntry
+	48,  // 11: cutwater.HistoryCutoff.timestamp_limits:type_name -> cutwater.HistoryCutoff.TimestampLimitsEntry
+	49,  // 12: cutwater.HistoryCutoff.joins:type_name -> cutwater.HistoryCutoff.JoinsEntry
 	6,   // 13: cutwater.RebuildJoinList.joins:type_name -> cutwater.RebuildJoin
 	4,   // 14: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	66,  // 15: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	64,  // 15: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
 	11,  // 16: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	67,  // 17: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
-	68,  // 18: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	65,  // 17: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
+	66,  // 18: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
 	0,   // 19: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
 	16,  // 20: cutwater.DiskQuota.limiting_disk:type_name -> cutwater.DiskStatus
-	65,  // 21: cutwater.HeartbeatRequest.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	63,  // 21: cutwater.HeartbeatRequest.coordinator_position:type_name -> cutwater.CoordinatorPosition
 	4,   // 22: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
 	15,  // 23: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
-	52,  // 24: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
-	53,  // 25: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	50,  // 24: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
+	51,  // 25: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
 	3,   // 26: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
-	35,  // 27: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
+	33,  // 27: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
 	16,  // 28: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
 	5,   // 29: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
-	64,  // 30: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	54,  // 31: cutwater.HeartbeatRequest.shard_watermarks:type_name -> cutwater.HeartbeatRequest.ShardWatermarksEntry
-	55,  // 32: cutwater.HeartbeatRequest.max_shard_lags_ms:type_name -> cutwater.HeartbeatRequest.MaxShardLagsMsEntry
-	56,  // 33: cutwater.HeartbeatRequest.lagging_voters:type_name -> cutwater.HeartbeatRequest.LaggingVotersEntry
-	10,  // 34: cutwater.HeartbeatResponse.rebuild_attempts:type_name -> cutwater.RebuildAttempts
-	65,  // 35: cutwater.HeartbeatResponse.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	11,  // 36: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	68,  // 37: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	68,  // 38: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
-	17,  // 39: cutwater.HeartbeatResponse.disk_quota:type_name -> cutwater.DiskQuota
-	8,   // 40: cutwater.HeartbeatResponse.cutoffs:type_name -> cutwater.HistoryCutoff
-	64,  // 41: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	21,  // 42: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
-	3,   // 43: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
-	11,  // 44: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	67,  // 45: cutwater.AssignmentResponse.history:type_name -> cutwater.History
-	68,  // 46: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
-	69,  // 47: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
-	57,  // 48: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
-	38,  // 49: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
-	39,  // 50: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
-	40,  // 51: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
-	37,  // 52: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
-	23,  // 53: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
-	70,  // 54: cutwater.ClusterStatus.feeds:type_name -> cutwater.FeedStatus
-	71,  // 55: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
-	67,  // 56: cutwater.ClusterStatus.history:type_name -> cutwater.History
-	69,  // 57: cutwater.ClusterStatus.coordinator_membership:type_name -> cutwater.Membership
-	72,  // 58: cutwater.ClusterStatus.maintenance_windows:type_name -> cutwater.MaintenanceWindow
-	73,  // 59: cutwater.ClusterStatus.gateways:type_name -> cutwater.GatewayReport
-	3,   // 60: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
-	3,   // 61: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	4,   // 62: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	58,  // 63: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	16,  // 64: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
-	3,   // 65: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	15,  // 66: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	69,  // 67: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	11,  // 68: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	68,  // 69: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	68,  // 70: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	59,  // 71: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
-	43,  // 72: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
-	74,  // 73: cutwater.CoordinatorState.timelines:type_name -> cutwater.Timeline
-	75,  // 74: cutwater.CoordinatorState.legacy_epochs:type_name -> cutwater.LegacyEpoch
-	76,  // 75: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
-	68,  // 76: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
-	42,  // 77: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
-	72,  // 78: cutwater.CoordinatorState.maintenance_windows:type_name -> cutwater.MaintenanceWindow
-	77,  // 79: cutwater.CoordinatorState.event_log:type_name -> cutwater.EventLog
-	48,  // 80: cutwater.CoordinatorState.store_outages:type_name -> cutwater.StoreOutages
-	60,  // 81: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
-	61,  // 82: cutwater.CollectorState.feeds:type_name -> cutwater.CollectorState.Feed
-	23,  // 83: cutwater.CollectorState.inherited_leases:type_name -> cutwater.PinRequest
-	8,   // 84: cutwater.Rebuild.cutoffs:type_name -> cutwater.HistoryCutoff
-	4,   // 85: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	68,  // 86: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	68,  // 87: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	78,  // 88: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
-	43,  // 89: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	74,  // 90: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
-	74,  // 91: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
-	75,  // 92: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
-	68,  // 93: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
-	42,  // 94: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
-	72,  // 95: cutwater.CoordinatorCommand.maintenance_window:type_name -> cutwater.MaintenanceWindow
-	77,  // 96: cutwater.CoordinatorCommand.event_log:type_name -> cutwater.EventLog
-	48,  // 97: cutwater.CoordinatorCommand.store_outages:type_name -> cutwater.StoreOutages
-	62,  // 98: cutwater.StoreOutages.durations_ms:type_name -> cutwater.StoreOutages.DurationsMsEntry
-	9,   // 99: cutwater.HistoryCutoff.JoinsEntry.value:type_name -> cutwater.RebuildJoinList
-	47,  // 100: cutwater.HeartbeatRequest.LaggingVotersEntry.value:type_name -> cutwater.ShardIdList
-	79,  // 101: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
-	60,  // 102: cutwater.CollectorState.Feed.position:type_name -> cutwater.CollectorState.Sample
-	1,   // 103: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	80,  // 104: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	12,  // 105: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	1,   // 106: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	45,  // 107: cutwater.Coordinator.ForecastRows:input_type -> cutwater.RowForecast
-	18,  // 108: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	20,  // 109: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	23,  // 110: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	81,  // 111: cutwater.Coordinator.UpdateFeeds:input_type -> cutwater.FeedRequest
-	24,  // 112: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	74,  // 113: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
-	82,  // 114: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
-	25,  // 115: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	26,  // 116: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	28,  // 117: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	27,  // 118: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
-	78,  // 119: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
-	30,  // 120: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
-	1,   // 121: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
-	83,  // 122: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	32,  // 123: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	1,   // 124: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	1,   // 125: cutwater.Coordinator.FinalizeUpgrade:input_type -> cutwater.Empty
-	84,  // 126: cutwater.Coordinator.SetMaintenance:input_type -> cutwater.MaintenanceRequest
-	85,  // 127: cutwater.Coordinator.RecordEvent:input_type -> cutwater.Event
-	86,  // 128: cutwater.Coordinator.ListEvents:input_type -> cutwater.ListEventsRequest
-	73,  // 129: cutwater.Coordinator.ReportGateway:input_type -> cutwater.GatewayReport
-	2,   // 130: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	87,  // 131: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	13,  // 132: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	14,  // 133: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	46,  // 134: cutwater.Coordinator.ForecastRows:output_type -> cutwater.ForecastStatus
-	19,  // 135: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	22,  // 136: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	1,   // 137: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	88,  // 138: cutwater.Coordinator.UpdateFeeds:output_type -> cutwater.FeedResponse
-	1,   // 139: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	1,   // 140: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
-	89,  // 141: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
-	1,   // 142: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	1,   // 143: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	29,  // 144: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	1,   // 145: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
-	90,  // 146: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
-	30,  // 147: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
-	31,  // 148: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
-	1,   // 149: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	33,  // 150: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	36,  // 151: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	1,   // 152: cutwater.Coordinator.FinalizeUpgrade:output_type -> cutwater.Empty
-	1,   // 153: cutwater.Coordinator.SetMaintenance:output_type -> cutwater.Empty
-	1,   // 154: cutwater.Coordinator.RecordEvent:output_type -> cutwater.Empty
-	77,  // 155: cutwater.Coordinator.ListEvents:output_type -> cutwater.EventLog
-	1,   // 156: cutwater.Coordinator.ReportGateway:output_type -> cutwater.Empty
-	130, // [130:157] is the sub-list for method output_type
-	103, // [103:130] is the sub-list for method input_type
-	103, // [103:103] is the sub-list for extension type_name
-	103, // [103:103] is the sub-list for extension extendee
-	0,   // [0:103] is the sub-list for field type_name
+	62,  // 30: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	52,  // 31: cutwater.HeartbeatRequest.shard_watermarks:type_name -> cutwater.HeartbeatRequest.ShardWatermarksEntry
+	53,  // 32: cutwater.HeartbeatRequest.max_shard_lags_ms:type_name -> cutwater.HeartbeatRequest.MaxShardLagsMsEntry
+	54,  // 33: cutwater.HeartbeatRequest.lagging_voters:type_name -> cutwater.HeartbeatRequest.LaggingVotersEntry
+	63,  // 34: cutwater.HeartbeatResponse.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	11,  // 35: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
+	66,  // 36: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	66,  // 37: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	17,  // 38: cutwater.HeartbeatResponse.disk_quota:type_name -> cutwater.DiskQuota
+	62,  // 39: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	21,  // 40: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
+	3,   // 41: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
+	11,  // 42: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
+	65,  // 43: cutwater.AssignmentResponse.history:type_name -> cutwater.History
+	66,  // 44: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
+	67,  // 45: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
+	55,  // 46: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
+	36,  // 47: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
+	37,  // 48: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
+	38,  // 49: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
+	35,  // 50: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
+	23,  // 51: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
+	68,  // 52: cutwater.ClusterStatus.feeds:type_name -> cutwater.FeedStatus
+	69,  // 53: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
+	65,  // 54: cutwater.ClusterStatus.history:type_name -> cutwater.History
+	67,  // 55: cutwater.ClusterStatus.coordinator_membership:type_name -> cutwater.Membership
+	70,  // 56: cutwater.ClusterStatus.maintenance_windows:type_name -> cutwater.MaintenanceWindow
+	71,  // 57: cutwater.ClusterStatus.gateways:type_name -> cutwater.GatewayReport
+	3,   // 58: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	3,   // 59: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	4,   // 60: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	56,  // 61: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	16,  // 62: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
+	3,   // 63: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	15,  // 64: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	67,  // 65: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	11,  // 66: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	66,  // 67: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	66,  // 68: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	57,  // 69: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
+	41,  // 70: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	72,  // 71: cutwater.CoordinatorState.timelines:type_name -> cutwater.Timeline
+	73,  // 72: cutwater.CoordinatorState.legacy_epochs:type_name -> cutwater.LegacyEpoch
+	74,  // 73: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
+	66,  // 74: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
+	40,  // 75: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
+	70,  // 76: cutwater.CoordinatorState.maintenance_windows:type_name -> cutwater.MaintenanceWindow
+	75,  // 77: cutwater.CoordinatorState.event_log:type_name -> cutwater.EventLog
+	46,  // 78: cutwater.CoordinatorState.store_outages:type_name -> cutwater.StoreOutages
+	58,  // 79: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
+	59,  // 80: cutwater.CollectorState.feeds:type_name -> cutwater.CollectorState.Feed
+	23,  // 81: cutwater.CollectorState.inherited_leases:type_name -> cutwater.PinRequest
+	8,   // 82: cutwater.Rebuild.cutoffs:type_name -> cutwater.HistoryCutoff
+	4,   // 83: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	66,  // 84: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	66,  // 85: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	76,  // 86: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
+	41,  // 87: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	72,  // 88: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
+	72,  // 89: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
+	73,  // 90: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
+	66,  // 91: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
+	40,  // 92: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
+	70,  // 93: cutwater.CoordinatorCommand.maintenance_window:type_name -> cutwater.MaintenanceWindow
+	75,  // 94: cutwater.CoordinatorCommand.event_log:type_name -> cutwater.EventLog
+	46,  // 95: cutwater.CoordinatorCommand.store_outages:type_name -> cutwater.StoreOutages
+	60,  // 96: cutwater.StoreOutages.durations_ms:type_name -> cutwater.StoreOutages.DurationsMsEntry
+	9,   // 97: cutwater.HistoryCutoff.JoinsEntry.value:type_name -> cutwater.RebuildJoinList
+	45,  // 98: cutwater.HeartbeatRequest.LaggingVotersEntry.value:type_name -> cutwater.ShardIdList
+	77,  // 99: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
+	58,  // 100: cutwater.CollectorState.Feed.position:type_name -> cutwater.CollectorState.Sample
+	1,   // 101: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	78,  // 102: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	12,  // 103: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,   // 104: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	43,  // 105: cutwater.Coordinator.ForecastRows:input_type -> cutwater.RowForecast
+	18,  // 106: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	20,  // 107: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	23,  // 108: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	79,  // 109: cutwater.Coordinator.UpdateFeeds:input_type -> cutwater.FeedRequest
+	24,  // 110: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	72,  // 111: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
+	80,  // 112: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
+	25,  // 113: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	26,  // 114: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	27,  // 115: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
+	76,  // 116: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
+	28,  // 117: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
+	1,   // 118: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
+	81,  // 119: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	30,  // 120: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,   // 121: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	1,   // 122: cutwater.Coordinator.FinalizeUpgrade:input_type -> cutwater.Empty
+	82,  // 123: cutwater.Coordinator.SetMaintenance:input_type -> cutwater.MaintenanceRequest
+	83,  // 124: cutwater.Coordinator.RecordEvent:input_type -> cutwater.Event
+	84,  // 125: cutwater.Coordinator.ListEvents:input_type -> cutwater.ListEventsRequest
+	71,  // 126: cutwater.Coordinator.ReportGateway:input_type -> cutwater.GatewayReport
+	2,   // 127: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	85,  // 128: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	13,  // 129: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	14,  // 130: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	44,  // 131: cutwater.Coordinator.ForecastRows:output_type -> cutwater.ForecastStatus
+	19,  // 132: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	22,  // 133: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,   // 134: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	86,  // 135: cutwater.Coordinator.UpdateFeeds:output_type -> cutwater.FeedResponse
+	1,   // 136: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	1,   // 137: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
+	87,  // 138: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
+	1,   // 139: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,   // 140: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	1,   // 141: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
+	88,  // 142: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
+	28,  // 143: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
+	29,  // 144: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
+	1,   // 145: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	31,  // 146: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	34,  // 147: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	1,   // 148: cutwater.Coordinator.FinalizeUpgrade:output_type -> cutwater.Empty
+	1,   // 149: cutwater.Coordinator.SetMaintenance:output_type -> cutwater.Empty
+	1,   // 150: cutwater.Coordinator.RecordEvent:output_type -> cutwater.Empty
+	75,  // 151: cutwater.Coordinator.ListEvents:output_type -> cutwater.EventLog
+	1,   // 152: cutwater.Coordinator.ReportGateway:output_type -> cutwater.Empty
+	127, // [127:153] is the sub-list for method output_type
+	101, // [101:127] is the sub-list for method input_type
+	101, // [101:101] is the sub-list for extension type_name
+	101, // [101:101] is the sub-list for extension extendee
+	0,   // [0:101] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }
@@ -5520,7 +5248,7 @@ func file_cutwater_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   62,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

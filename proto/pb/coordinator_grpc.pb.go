@@ -33,7 +33,6 @@ const (
 	Coordinator_CheckLegacyCheckpoint_FullMethodName   = "/cutwater.Coordinator/CheckLegacyCheckpoint"
 	Coordinator_StartHistory_FullMethodName            = "/cutwater.Coordinator/StartHistory"
 	Coordinator_RetireStore_FullMethodName             = "/cutwater.Coordinator/RetireStore"
-	Coordinator_FenceStores_FullMethodName             = "/cutwater.Coordinator/FenceStores"
 	Coordinator_AdmitMove_FullMethodName               = "/cutwater.Coordinator/AdmitMove"
 	Coordinator_RegisterCommits_FullMethodName         = "/cutwater.Coordinator/RegisterCommits"
 	Coordinator_RegisterShards_FullMethodName          = "/cutwater.Coordinator/RegisterShards"
@@ -75,7 +74,6 @@ type CoordinatorClient interface {
 	// Raises History.start_timestamp to a timestamp that has been allocated.
 	StartHistory(ctx context.Context, in *StartHistoryRequest, opts ...grpc.CallOption) (*Empty, error)
 	RetireStore(ctx context.Context, in *RetireStoreRequest, opts ...grpc.CallOption) (*Empty, error)
-	FenceStores(ctx context.Context, in *FenceStoresRequest, opts ...grpc.CallOption) (*FenceStoresResponse, error)
 	// A shard's leader calls it before it adds a learner. It fails for a draining store.
 	AdmitMove(ctx context.Context, in *AdmitMoveRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Records candidates and commits: see multiraft.CommitRegistry.
@@ -249,16 +247,6 @@ func (c *coordinatorClient) RetireStore(ctx context.Context, in *RetireStoreRequ
 	return out, nil
 }
 
-func (c *coordinatorClient) FenceStores(ctx context.Context, in *FenceStoresRequest, opts ...grpc.CallOption) (*FenceStoresResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(FenceStoresResponse)
-	err := c.cc.Invoke(ctx, Coordinator_FenceStores_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *coordinatorClient) AdmitMove(ctx context.Context, in *AdmitMoveRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -406,7 +394,6 @@ type CoordinatorServer interface {
 	// Raises History.start_timestamp to a timestamp that has been allocated.
 	StartHistory(context.Context, *StartHistoryRequest) (*Empty, error)
 	RetireStore(context.Context, *RetireStoreRequest) (*Empty, error)
-	FenceStores(context.Context, *FenceStoresRequest) (*FenceStoresResponse, error)
 	// A shard's leader calls it before it adds a learner. It fails for a draining store.
 	AdmitMove(context.Context, *AdmitMoveRequest) (*Empty, error)
 	// Records candidates and commits: see multiraft.CommitRegistry.
@@ -478,9 +465,6 @@ func (UnimplementedCoordinatorServer) StartHistory(context.Context, *StartHistor
 }
 func (UnimplementedCoordinatorServer) RetireStore(context.Context, *RetireStoreRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RetireStore not implemented")
-}
-func (UnimplementedCoordinatorServer) FenceStores(context.Context, *FenceStoresRequest) (*FenceStoresResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method FenceStores not implemented")
 }
 func (UnimplementedCoordinatorServer) AdmitMove(context.Context, *AdmitMoveRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AdmitMove not implemented")
@@ -780,24 +764,6 @@ func _Coordinator_RetireStore_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Coordinator_FenceStores_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(FenceStoresRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(CoordinatorServer).FenceStores(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Coordinator_FenceStores_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(CoordinatorServer).FenceStores(ctx, req.(*FenceStoresRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _Coordinator_AdmitMove_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AdmitMoveRequest)
 	if err := dec(in); err != nil {
@@ -1072,10 +1038,6 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RetireStore",
 			Handler:    _Coordinator_RetireStore_Handler,
-		},
-		{
-			MethodName: "FenceStores",
-			Handler:    _Coordinator_FenceStores_Handler,
 		},
 		{
 			MethodName: "AdmitMove",

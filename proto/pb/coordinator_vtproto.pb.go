@@ -47,14 +47,11 @@ func (m *IdentifyResponse) CloneVT() *IdentifyResponse {
 	r.ClusterId = m.ClusterId
 	r.Usage = m.Usage.CloneVT()
 	r.IsReady = m.IsReady
-	r.IsRebuilt = m.IsRebuilt
 	r.StoreClusterId = m.StoreClusterId
 	r.StallCause = m.StallCause
-	r.RebuildStoreCount = m.RebuildStoreCount
 	r.QuorumRoundTripMs = m.QuorumRoundTripMs
 	r.IsTimelineProven = m.IsTimelineProven
 	r.IsReplicaStarting = m.IsReplicaStarting
-	r.RebuildClusterId = m.RebuildClusterId
 	r.AppliedIndex = m.AppliedIndex
 	r.ClusterVersion = m.ClusterVersion
 	r.FailureDomain = m.FailureDomain
@@ -138,7 +135,6 @@ func (m *StoreRecord) CloneVT() *StoreRecord {
 	r.IsLost = m.IsLost
 	r.IsFenced = m.IsFenced
 	r.HasNoPendingMove = m.HasNoPendingMove
-	r.NameVersion = m.NameVersion
 	r.MinTimestampLimit = m.MinTimestampLimit
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -157,6 +153,7 @@ func (m *Barriers) CloneVT() *Barriers {
 	}
 	r := new(Barriers)
 	r.TimestampLimit = m.TimestampLimit
+	r.HistoryStartTimestamp = m.HistoryStartTimestamp
 	r.CoordinatorGroup = m.CoordinatorGroup.CloneVT()
 	r.CoordinatorPosition = m.CoordinatorPosition.CloneVT()
 	r.RebuildAttempts = m.RebuildAttempts.CloneVT()
@@ -172,11 +169,6 @@ func (m *Barriers) CloneVT() *Barriers {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Stores = tmpContainer
-	}
-	if rhs := m.RejectedClusterIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.RejectedClusterIds = tmpContainer
 	}
 	if rhs := m.RebuildJoins; rhs != nil {
 		tmpContainer := make([]*RebuildJoin, len(rhs))
@@ -203,7 +195,6 @@ func (m *RebuildJoin) CloneVT() *RebuildJoin {
 	r := new(RebuildJoin)
 	r.Generation = m.Generation
 	r.Id = m.Id
-	r.LogEnd = m.LogEnd
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -221,11 +212,6 @@ func (m *FinishedRebuild) CloneVT() *FinishedRebuild {
 	}
 	r := new(FinishedRebuild)
 	r.Generation = m.Generation
-	if rhs := m.NodeIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.NodeIds = tmpContainer
-	}
 	if rhs := m.Cutoffs; rhs != nil {
 		tmpContainer := make([]*HistoryCutoff, len(rhs))
 		for k, v := range rhs {
@@ -303,11 +289,6 @@ func (m *RebuildAttempts) CloneVT() *RebuildAttempts {
 		return (*RebuildAttempts)(nil)
 	}
 	r := new(RebuildAttempts)
-	if rhs := m.StartedGroupIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.StartedGroupIds = tmpContainer
-	}
 	if rhs := m.SupersededGroupIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -513,13 +494,9 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.LastTimestamp = m.LastTimestamp
 	r.Disk = m.Disk.CloneVT()
 	r.Barriers = m.Barriers.CloneVT()
-	r.LogEnd = m.LogEnd
-	r.HasAcceptedLoss = m.HasAcceptedLoss
-	r.HasLostWrites = m.HasLostWrites
 	r.SafePoint = m.SafePoint
 	r.CoordinatorGroup = m.CoordinatorGroup.CloneVT()
 	r.FormerSlowCause = m.FormerSlowCause
-	r.ClusterVersion = m.ClusterVersion
 	r.WatermarkAgeMs = m.WatermarkAgeMs
 	r.StallCause = m.StallCause
 	r.IsDiskStalled = m.IsDiskStalled
@@ -597,7 +574,6 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 		return (*HeartbeatResponse)(nil)
 	}
 	r := new(HeartbeatResponse)
-	r.RebuildAttempts = m.RebuildAttempts.CloneVT()
 	r.CoordinatorPosition = m.CoordinatorPosition.CloneVT()
 	r.ClusterId = m.ClusterId
 	r.Term = m.Term
@@ -611,11 +587,6 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.ClusterVersion = m.ClusterVersion
 	r.LaggingReplicaCount = m.LaggingReplicaCount
 	r.LastOracleTimestamp = m.LastOracleTimestamp
-	if rhs := m.RejectedClusterIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.RejectedClusterIds = tmpContainer
-	}
 	if rhs := m.CurrentShards; rhs != nil {
 		tmpContainer := make([]*ShardDescriptor, len(rhs))
 		for k, v := range rhs {
@@ -632,13 +603,6 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.UnavailableNodeIds = tmpContainer
-	}
-	if rhs := m.Cutoffs; rhs != nil {
-		tmpContainer := make([]*HistoryCutoff, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Cutoffs = tmpContainer
 	}
 	if rhs := m.SilentNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -834,50 +798,11 @@ func (m *AdmitMoveRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *FenceStoresRequest) CloneVT() *FenceStoresRequest {
-	if m == nil {
-		return (*FenceStoresRequest)(nil)
-	}
-	r := new(FenceStoresRequest)
-	if rhs := m.NodeIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.NodeIds = tmpContainer
-	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *FenceStoresRequest) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *FenceStoresResponse) CloneVT() *FenceStoresResponse {
-	if m == nil {
-		return (*FenceStoresResponse)(nil)
-	}
-	r := new(FenceStoresResponse)
-	r.Timestamp = m.Timestamp
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *FenceStoresResponse) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
 func (m *RegisteredShards) CloneVT() *RegisteredShards {
 	if m == nil {
 		return (*RegisteredShards)(nil)
 	}
 	r := new(RegisteredShards)
-	r.SenderNodeId = m.SenderNodeId
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardDescriptor, len(rhs))
 		for k, v := range rhs {
@@ -1004,10 +929,8 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.History = m.History.CloneVT()
 	r.IsLeaderNew = m.IsLeaderNew
 	r.CoordinatorMembership = m.CoordinatorMembership.CloneVT()
-	r.ImportedRestoreTimestamp = m.ImportedRestoreTimestamp
 	r.TimestampDelayMs = m.TimestampDelayMs
 	r.ReplicaCount = m.ReplicaCount
-	r.IsRebuilding = m.IsRebuilding
 	if rhs := m.Coordinators; rhs != nil {
 		tmpContainer := make([]*CoordinatorStatus, len(rhs))
 		for k, v := range rhs {
@@ -1195,8 +1118,8 @@ func (m *CoordinatorState) CloneVT() *CoordinatorState {
 	r.Directory = m.Directory.CloneVT()
 	r.FirstShard = m.FirstShard.CloneVT()
 	r.Rebuild = m.Rebuild.CloneVT()
+	r.IsRecovering = m.IsRecovering
 	r.HistoryStartTimestamp = m.HistoryStartTimestamp
-	r.ImportedRestoreTimestamp = m.ImportedRestoreTimestamp
 	r.TimestampLimit = m.TimestampLimit
 	r.RequestedTimestampLimit = m.RequestedTimestampLimit
 	r.Collector = m.Collector.CloneVT()
@@ -1392,10 +1315,10 @@ func (m *CoordinatorCommand) CloneVT() *CoordinatorCommand {
 	r.Commits = m.Commits.CloneVT()
 	r.CompletesShardCommits = m.CompletesShardCommits
 	r.Rebuild = m.Rebuild.CloneVT()
+	r.FinishesRecovery = m.FinishesRecovery
 	r.TimestampLimit = m.TimestampLimit
 	r.RequestedTimestampLimit = m.RequestedTimestampLimit
 	r.HistoryStartTimestamp = m.HistoryStartTimestamp
-	r.ImportedRestoreTimestamp = m.ImportedRestoreTimestamp
 	r.NewTimeline = m.NewTimeline.CloneVT()
 	r.Checkpoints = m.Checkpoints.CloneVT()
 	r.LegacyEpoch = m.LegacyEpoch.CloneVT()
@@ -1577,9 +1500,6 @@ func (this *IdentifyResponse) EqualVT(that *IdentifyResponse) bool {
 	if this.IsReady != that.IsReady {
 		return false
 	}
-	if this.IsRebuilt != that.IsRebuilt {
-		return false
-	}
 	if len(this.RecoveryWaits) != len(that.RecoveryWaits) {
 		return false
 	}
@@ -1612,9 +1532,6 @@ func (this *IdentifyResponse) EqualVT(that *IdentifyResponse) bool {
 	if this.StallCause != that.StallCause {
 		return false
 	}
-	if this.RebuildStoreCount != that.RebuildStoreCount {
-		return false
-	}
 	if this.QuorumRoundTripMs != that.QuorumRoundTripMs {
 		return false
 	}
@@ -1637,9 +1554,6 @@ func (this *IdentifyResponse) EqualVT(that *IdentifyResponse) bool {
 		return false
 	}
 	if this.IsReplicaStarting != that.IsReplicaStarting {
-		return false
-	}
-	if this.RebuildClusterId != that.RebuildClusterId {
 		return false
 	}
 	if this.ClusterVersion != that.ClusterVersion {
@@ -1746,9 +1660,6 @@ func (this *StoreRecord) EqualVT(that *StoreRecord) bool {
 	if this.HasNoPendingMove != that.HasNoPendingMove {
 		return false
 	}
-	if this.NameVersion != that.NameVersion {
-		return false
-	}
 	if this.MinTimestampLimit != that.MinTimestampLimit {
 		return false
 	}
@@ -1797,6 +1708,9 @@ func (this *Barriers) EqualVT(that *Barriers) bool {
 			}
 		}
 	}
+	if this.HistoryStartTimestamp != that.HistoryStartTimestamp {
+		return false
+	}
 	if !this.CoordinatorGroup.EqualVT(that.CoordinatorGroup) {
 		return false
 	}
@@ -1805,15 +1719,6 @@ func (this *Barriers) EqualVT(that *Barriers) bool {
 	}
 	if !this.RebuildAttempts.EqualVT(that.RebuildAttempts) {
 		return false
-	}
-	if len(this.RejectedClusterIds) != len(that.RejectedClusterIds) {
-		return false
-	}
-	for i, vx := range this.RejectedClusterIds {
-		vy := that.RejectedClusterIds[i]
-		if vx != vy {
-			return false
-		}
 	}
 	if !this.FinishedRebuild.EqualVT(that.FinishedRebuild) {
 		return false
@@ -1857,9 +1762,6 @@ func (this *RebuildJoin) EqualVT(that *RebuildJoin) bool {
 	if this.Id != that.Id {
 		return false
 	}
-	if this.LogEnd != that.LogEnd {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1878,15 +1780,6 @@ func (this *FinishedRebuild) EqualVT(that *FinishedRebuild) bool {
 	}
 	if this.Generation != that.Generation {
 		return false
-	}
-	if len(this.NodeIds) != len(that.NodeIds) {
-		return false
-	}
-	for i, vx := range this.NodeIds {
-		vy := that.NodeIds[i]
-		if vx != vy {
-			return false
-		}
 	}
 	if len(this.Cutoffs) != len(that.Cutoffs) {
 		return false
@@ -2004,15 +1897,6 @@ func (this *RebuildAttempts) EqualVT(that *RebuildAttempts) bool {
 		return true
 	} else if this == nil || that == nil {
 		return false
-	}
-	if len(this.StartedGroupIds) != len(that.StartedGroupIds) {
-		return false
-	}
-	for i, vx := range this.StartedGroupIds {
-		vy := that.StartedGroupIds[i]
-		if vx != vy {
-			return false
-		}
 	}
 	if len(this.SupersededGroupIds) != len(that.SupersededGroupIds) {
 		return false
@@ -2399,15 +2283,6 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 	if !this.Barriers.EqualVT(that.Barriers) {
 		return false
 	}
-	if this.LogEnd != that.LogEnd {
-		return false
-	}
-	if this.HasAcceptedLoss != that.HasAcceptedLoss {
-		return false
-	}
-	if this.HasLostWrites != that.HasLostWrites {
-		return false
-	}
 	if this.SafePoint != that.SafePoint {
 		return false
 	}
@@ -2415,9 +2290,6 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		return false
 	}
 	if !this.CoordinatorPosition.EqualVT(that.CoordinatorPosition) {
-		return false
-	}
-	if this.ClusterVersion != that.ClusterVersion {
 		return false
 	}
 	if len(this.ShardWatermarks) != len(that.ShardWatermarks) {
@@ -2569,40 +2441,11 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 	if !this.CoordinatorPosition.EqualVT(that.CoordinatorPosition) {
 		return false
 	}
-	if !this.RebuildAttempts.EqualVT(that.RebuildAttempts) {
-		return false
-	}
-	if len(this.Cutoffs) != len(that.Cutoffs) {
-		return false
-	}
-	for i, vx := range this.Cutoffs {
-		vy := that.Cutoffs[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &HistoryCutoff{}
-			}
-			if q == nil {
-				q = &HistoryCutoff{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
 	if this.ClusterVersion != that.ClusterVersion {
 		return false
 	}
 	if this.LastOracleTimestamp != that.LastOracleTimestamp {
 		return false
-	}
-	if len(this.RejectedClusterIds) != len(that.RejectedClusterIds) {
-		return false
-	}
-	for i, vx := range this.RejectedClusterIds {
-		vy := that.RejectedClusterIds[i]
-		if vx != vy {
-			return false
-		}
 	}
 	if this.LaggingReplicaCount != that.LaggingReplicaCount {
 		return false
@@ -2876,50 +2719,6 @@ func (this *AdmitMoveRequest) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *FenceStoresRequest) EqualVT(that *FenceStoresRequest) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if len(this.NodeIds) != len(that.NodeIds) {
-		return false
-	}
-	for i, vx := range this.NodeIds {
-		vy := that.NodeIds[i]
-		if vx != vy {
-			return false
-		}
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *FenceStoresRequest) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*FenceStoresRequest)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *FenceStoresResponse) EqualVT(that *FenceStoresResponse) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Timestamp != that.Timestamp {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *FenceStoresResponse) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*FenceStoresResponse)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
 func (this *RegisteredShards) EqualVT(that *RegisteredShards) bool {
 	if this == that {
 		return true
@@ -2942,9 +2741,6 @@ func (this *RegisteredShards) EqualVT(that *RegisteredShards) bool {
 				return false
 			}
 		}
-	}
-	if this.SenderNodeId != that.SenderNodeId {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3218,9 +3014,6 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 			}
 		}
 	}
-	if this.ImportedRestoreTimestamp != that.ImportedRestoreTimestamp {
-		return false
-	}
 	if !this.CoordinatorMembership.EqualVT(that.CoordinatorMembership) {
 		return false
 	}
@@ -3262,9 +3055,6 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		return false
 	}
 	if this.ReplicaCount != that.ReplicaCount {
-		return false
-	}
-	if this.IsRebuilding != that.IsRebuilding {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3490,6 +3280,9 @@ func (this *CoordinatorState) EqualVT(that *CoordinatorState) bool {
 	if this.HistoryStartTimestamp != that.HistoryStartTimestamp {
 		return false
 	}
+	if this.IsRecovering != that.IsRecovering {
+		return false
+	}
 	if this.TimestampLimit != that.TimestampLimit {
 		return false
 	}
@@ -3569,9 +3362,6 @@ func (this *CoordinatorState) EqualVT(that *CoordinatorState) bool {
 				return false
 			}
 		}
-	}
-	if this.ImportedRestoreTimestamp != that.ImportedRestoreTimestamp {
-		return false
 	}
 	if this.AppliedChecksum != that.AppliedChecksum {
 		return false
@@ -3879,6 +3669,9 @@ func (this *CoordinatorCommand) EqualVT(that *CoordinatorCommand) bool {
 	if this.HistoryStartTimestamp != that.HistoryStartTimestamp {
 		return false
 	}
+	if this.FinishesRecovery != that.FinishesRecovery {
+		return false
+	}
 	if this.TimestampLimit != that.TimestampLimit {
 		return false
 	}
@@ -3921,9 +3714,6 @@ func (this *CoordinatorCommand) EqualVT(that *CoordinatorCommand) bool {
 		return false
 	}
 	if !this.Checkpoints.EqualVT(that.Checkpoints) {
-		return false
-	}
-	if this.ImportedRestoreTimestamp != that.ImportedRestoreTimestamp {
 		return false
 	}
 	if this.TermId != that.TermId {
@@ -4159,14 +3949,6 @@ func (m *IdentifyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
-	if m.RebuildClusterId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RebuildClusterId))
-		i--
-		dAtA[i] = 0x12
-		i--
-		dAtA[i] = 0xf1
-	}
 	if m.IsReplicaStarting {
 		i--
 		if m.IsReplicaStarting {
@@ -4223,13 +4005,6 @@ func (m *IdentifyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if m.RebuildStoreCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RebuildStoreCount))
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0xd8
-	}
 	if len(m.StallCause) > 0 {
 		i -= len(m.StallCause)
 		copy(dAtA[i:], m.StallCause)
@@ -4271,18 +4046,6 @@ func (m *IdentifyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xd2
 		}
-	}
-	if m.IsRebuilt {
-		i--
-		if m.IsRebuilt {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc8
 	}
 	if m.IsReady {
 		i--
@@ -4458,13 +4221,6 @@ func (m *StoreRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe8
 	}
-	if m.NameVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NameVersion))
-		i--
-		dAtA[i] = 0x12
-		i--
-		dAtA[i] = 0xe0
-	}
 	if m.HasNoPendingMove {
 		i--
 		if m.HasNoPendingMove {
@@ -4595,17 +4351,6 @@ func (m *Barriers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xfa
 	}
-	if len(m.RejectedClusterIds) > 0 {
-		for iNdEx := len(m.RejectedClusterIds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RejectedClusterIds[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RejectedClusterIds)*8))
-		i--
-		dAtA[i] = 0xd
-		i--
-		dAtA[i] = 0xf2
-	}
 	if m.RebuildAttempts != nil {
 		size, err := m.RebuildAttempts.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4641,6 +4386,11 @@ func (m *Barriers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.HistoryStartTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryStartTimestamp))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Stores) > 0 {
 		for iNdEx := len(m.Stores) - 1; iNdEx >= 0; iNdEx-- {
@@ -4701,11 +4451,6 @@ func (m *RebuildJoin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LogEnd != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogEnd))
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.Id != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Id))
@@ -4761,15 +4506,6 @@ func (m *FinishedRebuild) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x1a
 		}
-	}
-	if len(m.NodeIds) > 0 {
-		for iNdEx := len(m.NodeIds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NodeIds[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NodeIds)*8))
-		i--
-		dAtA[i] = 0x12
 	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
@@ -4937,15 +4673,6 @@ func (m *RebuildAttempts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SupersededGroupIds)*8))
 		i--
 		dAtA[i] = 0x12
-	}
-	if len(m.StartedGroupIds) > 0 {
-		for iNdEx := len(m.StartedGroupIds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StartedGroupIds[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StartedGroupIds)*8))
-		i--
-		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -5612,13 +5339,6 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x8a
 		}
 	}
-	if m.ClusterVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
-		i--
-		dAtA[i] = 0x19
-		i--
-		dAtA[i] = 0x80
-	}
 	if m.CoordinatorPosition != nil {
 		size, err := m.CoordinatorPosition.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5649,37 +5369,6 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x80
-	}
-	if m.HasLostWrites {
-		i--
-		if m.HasLostWrites {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xe0
-	}
-	if m.HasAcceptedLoss {
-		i--
-		if m.HasAcceptedLoss {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xd8
-	}
-	if m.LogEnd != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogEnd))
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xd0
 	}
 	if m.Barriers != nil {
 		size, err := m.Barriers.MarshalToSizedBufferVT(dAtA[:i])
@@ -5895,17 +5584,6 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if len(m.RejectedClusterIds) > 0 {
-		for iNdEx := len(m.RejectedClusterIds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RejectedClusterIds[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RejectedClusterIds)*8))
-		i--
-		dAtA[i] = 0x33
-		i--
-		dAtA[i] = 0xb2
-	}
 	if m.LastOracleTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastOracleTimestamp))
 		i--
@@ -5919,32 +5597,6 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x19
 		i--
 		dAtA[i] = 0x80
-	}
-	if len(m.Cutoffs) > 0 {
-		for iNdEx := len(m.Cutoffs) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Cutoffs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0xd
-			i--
-			dAtA[i] = 0xfa
-		}
-	}
-	if m.RebuildAttempts != nil {
-		size, err := m.RebuildAttempts.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0xd
-		i--
-		dAtA[i] = 0xea
 	}
 	if m.CoordinatorPosition != nil {
 		size, err := m.CoordinatorPosition.MarshalToSizedBufferVT(dAtA[:i])
@@ -6584,86 +6236,6 @@ func (m *AdmitMoveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *FenceStoresRequest) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *FenceStoresRequest) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *FenceStoresRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.NodeIds) > 0 {
-		for iNdEx := len(m.NodeIds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NodeIds[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NodeIds)*8))
-		i--
-		dAtA[i] = 0xa
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *FenceStoresResponse) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *FenceStoresResponse) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *FenceStoresResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Timestamp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Timestamp))
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
 func (m *RegisteredShards) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -6693,12 +6265,6 @@ func (m *RegisteredShards) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.SenderNodeId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SenderNodeId))
-		i--
-		dAtA[i] = 0x11
 	}
 	if len(m.Shards) > 0 {
 		for iNdEx := len(m.Shards) - 1; iNdEx >= 0; iNdEx-- {
@@ -7012,18 +6578,6 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsRebuilding {
-		i--
-		if m.IsRebuilding {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x34
-		i--
-		dAtA[i] = 0xd0
-	}
 	if m.ReplicaCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaCount))
 		i--
@@ -7077,13 +6631,6 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x12
 		i--
 		dAtA[i] = 0xe2
-	}
-	if m.ImportedRestoreTimestamp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportedRestoreTimestamp))
-		i--
-		dAtA[i] = 0xf
-		i--
-		dAtA[i] = 0xd0
 	}
 	if len(m.LinkFaults) > 0 {
 		for iNdEx := len(m.LinkFaults) - 1; iNdEx >= 0; iNdEx-- {
@@ -7662,13 +7209,6 @@ func (m *CoordinatorState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa1
 	}
-	if m.ImportedRestoreTimestamp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportedRestoreTimestamp))
-		i--
-		dAtA[i] = 0xf
-		i--
-		dAtA[i] = 0xd0
-	}
 	if len(m.Timelines) > 0 {
 		for iNdEx := len(m.Timelines) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Timelines[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -7758,6 +7298,18 @@ func (m *CoordinatorState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.IsRecovering {
+		i--
+		if m.IsRecovering {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.HistoryStartTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryStartTimestamp))
@@ -8248,13 +7800,6 @@ func (m *CoordinatorCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf1
 	}
-	if m.ImportedRestoreTimestamp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportedRestoreTimestamp))
-		i--
-		dAtA[i] = 0xf
-		i--
-		dAtA[i] = 0xd0
-	}
 	if m.Checkpoints != nil {
 		size, err := m.Checkpoints.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -8361,6 +7906,18 @@ func (m *CoordinatorCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.FinishesRecovery {
+		i--
+		if m.FinishesRecovery {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.HistoryStartTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryStartTimestamp))
@@ -8666,9 +8223,6 @@ func (m *IdentifyResponse) SizeVT() (n int) {
 	if m.IsReady {
 		n += 3
 	}
-	if m.IsRebuilt {
-		n += 3
-	}
 	if len(m.RecoveryWaits) > 0 {
 		for _, e := range m.RecoveryWaits {
 			l = e.SizeVT()
@@ -8687,9 +8241,6 @@ func (m *IdentifyResponse) SizeVT() (n int) {
 	l = len(m.StallCause)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.RebuildStoreCount != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RebuildStoreCount))
 	}
 	if m.QuorumRoundTripMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuorumRoundTripMs))
@@ -8710,9 +8261,6 @@ func (m *IdentifyResponse) SizeVT() (n int) {
 	}
 	if m.IsReplicaStarting {
 		n += 3
-	}
-	if m.RebuildClusterId != 0 {
-		n += 10
 	}
 	if m.ClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
@@ -8806,9 +8354,6 @@ func (m *StoreRecord) SizeVT() (n int) {
 	if m.HasNoPendingMove {
 		n += 3
 	}
-	if m.NameVersion != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.NameVersion))
-	}
 	if m.MinTimestampLimit != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinTimestampLimit))
 	}
@@ -8834,6 +8379,9 @@ func (m *Barriers) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.HistoryStartTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryStartTimestamp))
+	}
 	if m.CoordinatorGroup != nil {
 		l = m.CoordinatorGroup.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -8845,9 +8393,6 @@ func (m *Barriers) SizeVT() (n int) {
 	if m.RebuildAttempts != nil {
 		l = m.RebuildAttempts.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.RejectedClusterIds) > 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RejectedClusterIds)*8)) + len(m.RejectedClusterIds)*8
 	}
 	if m.FinishedRebuild != nil {
 		l = m.FinishedRebuild.SizeVT()
@@ -8875,9 +8420,6 @@ func (m *RebuildJoin) SizeVT() (n int) {
 	if m.Id != 0 {
 		n += 9
 	}
-	if m.LogEnd != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogEnd))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8890,9 +8432,6 @@ func (m *FinishedRebuild) SizeVT() (n int) {
 	_ = l
 	if m.Generation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
-	}
-	if len(m.NodeIds) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.NodeIds)*8)) + len(m.NodeIds)*8
 	}
 	if len(m.Cutoffs) > 0 {
 		for _, e := range m.Cutoffs {
@@ -8960,9 +8499,6 @@ func (m *RebuildAttempts) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if len(m.StartedGroupIds) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.StartedGroupIds)*8)) + len(m.StartedGroupIds)*8
-	}
 	if len(m.SupersededGroupIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SupersededGroupIds)*8)) + len(m.SupersededGroupIds)*8
 	}
@@ -9250,15 +8786,6 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 		l = m.Barriers.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.LogEnd != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogEnd))
-	}
-	if m.HasAcceptedLoss {
-		n += 3
-	}
-	if m.HasLostWrites {
-		n += 3
-	}
 	if m.SafePoint != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SafePoint))
 	}
@@ -9269,9 +8796,6 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	if m.CoordinatorPosition != nil {
 		l = m.CoordinatorPosition.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.ClusterVersion != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
 	if len(m.ShardWatermarks) > 0 {
 		for k, v := range m.ShardWatermarks {
@@ -9386,24 +8910,11 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 		l = m.CoordinatorPosition.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.RebuildAttempts != nil {
-		l = m.RebuildAttempts.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.Cutoffs) > 0 {
-		for _, e := range m.Cutoffs {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if m.ClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
 	if m.LastOracleTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastOracleTimestamp))
-	}
-	if len(m.RejectedClusterIds) > 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RejectedClusterIds)*8)) + len(m.RejectedClusterIds)*8
 	}
 	if m.LaggingReplicaCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LaggingReplicaCount))
@@ -9606,32 +9117,6 @@ func (m *AdmitMoveRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *FenceStoresRequest) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if len(m.NodeIds) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.NodeIds)*8)) + len(m.NodeIds)*8
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *FenceStoresResponse) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Timestamp != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Timestamp))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
 func (m *RegisteredShards) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -9643,9 +9128,6 @@ func (m *RegisteredShards) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.SenderNodeId != 0 {
-		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9807,9 +9289,6 @@ func (m *ClusterStatus) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.ImportedRestoreTimestamp != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportedRestoreTimestamp))
-	}
 	if m.CoordinatorMembership != nil {
 		l = m.CoordinatorMembership.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -9831,9 +9310,6 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if m.ReplicaCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplicaCount))
-	}
-	if m.IsRebuilding {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10025,6 +9501,9 @@ func (m *CoordinatorState) SizeVT() (n int) {
 	if m.HistoryStartTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryStartTimestamp))
 	}
+	if m.IsRecovering {
+		n += 3
+	}
 	if m.TimestampLimit != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimestampLimit))
 	}
@@ -10065,9 +9544,6 @@ func (m *CoordinatorState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.ImportedRestoreTimestamp != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportedRestoreTimestamp))
 	}
 	if m.AppliedChecksum != 0 {
 		n += 10
@@ -10265,6 +9741,9 @@ func (m *CoordinatorCommand) SizeVT() (n int) {
 	if m.HistoryStartTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryStartTimestamp))
 	}
+	if m.FinishesRecovery {
+		n += 3
+	}
 	if m.TimestampLimit != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimestampLimit))
 	}
@@ -10302,9 +9781,6 @@ func (m *CoordinatorCommand) SizeVT() (n int) {
 	if m.Checkpoints != nil {
 		l = m.Checkpoints.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.ImportedRestoreTimestamp != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportedRestoreTimestamp))
 	}
 	if m.TermId != 0 {
 		n += 10
@@ -10609,26 +10085,6 @@ func (m *IdentifyResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReady = bool(v != 0)
-		case 41:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRebuilt", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsRebuilt = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryWaits", wireType)
@@ -10737,25 +10193,6 @@ func (m *IdentifyResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StallCause = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 171:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RebuildStoreCount", wireType)
-			}
-			m.RebuildStoreCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RebuildStoreCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 190:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field QuorumRoundTripMs", wireType)
@@ -10924,16 +10361,6 @@ func (m *IdentifyResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReplicaStarting = bool(v != 0)
-		case 302:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RebuildClusterId", wireType)
-			}
-			m.RebuildClusterId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RebuildClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 400:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
@@ -11555,25 +10982,6 @@ func (m *StoreRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasNoPendingMove = bool(v != 0)
-		case 300:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NameVersion", wireType)
-			}
-			m.NameVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.NameVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 301:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MinTimestampLimit", wireType)
@@ -11749,6 +11157,25 @@ func (m *Barriers) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryStartTimestamp", wireType)
+			}
+			m.HistoryStartTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryStartTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 170:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CoordinatorGroup", wireType)
@@ -11857,58 +11284,6 @@ func (m *Barriers) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 222:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.RejectedClusterIds = append(m.RejectedClusterIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.RejectedClusterIds) == 0 {
-					m.RejectedClusterIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.RejectedClusterIds = append(m.RejectedClusterIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field RejectedClusterIds", wireType)
-			}
 		case 223:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FinishedRebuild", wireType)
@@ -12059,25 +11434,6 @@ func (m *RebuildJoin) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Id = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LogEnd", wireType)
-			}
-			m.LogEnd = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LogEnd |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12147,58 +11503,6 @@ func (m *FinishedRebuild) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
-			}
-		case 2:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.NodeIds = append(m.NodeIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.NodeIds) == 0 {
-					m.NodeIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.NodeIds = append(m.NodeIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field NodeIds", wireType)
 			}
 		case 3:
 			if wireType != 2 {
@@ -12636,58 +11940,6 @@ func (m *RebuildAttempts) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: RebuildAttempts: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.StartedGroupIds = append(m.StartedGroupIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.StartedGroupIds) == 0 {
-					m.StartedGroupIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.StartedGroupIds = append(m.StartedGroupIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field StartedGroupIds", wireType)
-			}
 		case 2:
 			if wireType == 1 {
 				var v uint64
@@ -14616,65 +13868,6 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 122:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LogEnd", wireType)
-			}
-			m.LogEnd = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LogEnd |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 123:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasAcceptedLoss", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasAcceptedLoss = bool(v != 0)
-		case 124:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasLostWrites", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasLostWrites = bool(v != 0)
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SafePoint", wireType)
@@ -14766,25 +13959,6 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 400:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
-			}
-			m.ClusterVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ClusterVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 401:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ShardWatermarks", wireType)
@@ -15727,76 +14901,6 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 221:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RebuildAttempts", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.RebuildAttempts == nil {
-				m.RebuildAttempts = &RebuildAttempts{}
-			}
-			if err := m.RebuildAttempts.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 223:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Cutoffs", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Cutoffs = append(m.Cutoffs, &HistoryCutoff{})
-			if err := m.Cutoffs[len(m.Cutoffs)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 400:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
@@ -15834,58 +14938,6 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
-			}
-		case 822:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.RejectedClusterIds = append(m.RejectedClusterIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.RejectedClusterIds) == 0 {
-					m.RejectedClusterIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.RejectedClusterIds = append(m.RejectedClusterIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field RejectedClusterIds", wireType)
 			}
 		case 840:
 			if wireType != 0 {
@@ -17134,179 +16186,6 @@ func (m *AdmitMoveRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *FenceStoresRequest) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: FenceStoresRequest: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: FenceStoresRequest: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.NodeIds = append(m.NodeIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.NodeIds) == 0 {
-					m.NodeIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.NodeIds = append(m.NodeIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field NodeIds", wireType)
-			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *FenceStoresResponse) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: FenceStoresResponse: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: FenceStoresResponse: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Timestamp", wireType)
-			}
-			m.Timestamp = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Timestamp |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
 func (m *RegisteredShards) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -17370,16 +16249,6 @@ func (m *RegisteredShards) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 2:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SenderNodeId", wireType)
-			}
-			m.SenderNodeId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SenderNodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18348,25 +17217,6 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 250:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ImportedRestoreTimestamp", wireType)
-			}
-			m.ImportedRestoreTimestamp = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ImportedRestoreTimestamp |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 300:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CoordinatorMembership", wireType)
@@ -18509,26 +17359,6 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 842:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRebuilding", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsRebuilding = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19942,6 +18772,26 @@ func (m *CoordinatorState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovering", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecovering = bool(v != 0)
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TimestampLimit", wireType)
@@ -20233,25 +19083,6 @@ func (m *CoordinatorState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 250:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ImportedRestoreTimestamp", wireType)
-			}
-			m.ImportedRestoreTimestamp = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ImportedRestoreTimestamp |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 260:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AppliedChecksum", wireType)
@@ -21430,6 +20261,26 @@ func (m *CoordinatorCommand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishesRecovery", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FinishesRecovery = bool(v != 0)
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TimestampLimit", wireType)
@@ -21721,25 +20572,6 @@ func (m *CoordinatorCommand) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 250:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ImportedRestoreTimestamp", wireType)
-			}
-			m.ImportedRestoreTimestamp = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ImportedRestoreTimestamp |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 270:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TermId", wireType)
@@ -22580,26 +21412,6 @@ func (m *IdentifyResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsReady = bool(v != 0)
-		case 41:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRebuilt", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsRebuilt = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryWaits", wireType)
@@ -22716,25 +21528,6 @@ func (m *IdentifyResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.StallCause = stringValue
 			iNdEx = postIndex
-		case 171:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RebuildStoreCount", wireType)
-			}
-			m.RebuildStoreCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RebuildStoreCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 190:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field QuorumRoundTripMs", wireType)
@@ -22903,16 +21696,6 @@ func (m *IdentifyResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsReplicaStarting = bool(v != 0)
-		case 302:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RebuildClusterId", wireType)
-			}
-			m.RebuildClusterId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RebuildClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 400:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
@@ -23554,25 +22337,6 @@ func (m *StoreRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasNoPendingMove = bool(v != 0)
-		case 300:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NameVersion", wireType)
-			}
-			m.NameVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.NameVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 301:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MinTimestampLimit", wireType)
@@ -23748,6 +22512,25 @@ func (m *Barriers) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryStartTimestamp", wireType)
+			}
+			m.HistoryStartTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryStartTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 170:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CoordinatorGroup", wireType)
@@ -23856,58 +22639,6 @@ func (m *Barriers) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 222:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.RejectedClusterIds = append(m.RejectedClusterIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.RejectedClusterIds) == 0 {
-					m.RejectedClusterIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.RejectedClusterIds = append(m.RejectedClusterIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field RejectedClusterIds", wireType)
-			}
 		case 223:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FinishedRebuild", wireType)
@@ -24058,25 +22789,6 @@ func (m *RebuildJoin) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Id = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LogEnd", wireType)
-			}
-			m.LogEnd = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LogEnd |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24146,58 +22858,6 @@ func (m *FinishedRebuild) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
-			}
-		case 2:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.NodeIds = append(m.NodeIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.NodeIds) == 0 {
-					m.NodeIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.NodeIds = append(m.NodeIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field NodeIds", wireType)
 			}
 		case 3:
 			if wireType != 2 {
@@ -24635,58 +23295,6 @@ func (m *RebuildAttempts) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: RebuildAttempts: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.StartedGroupIds = append(m.StartedGroupIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.StartedGroupIds) == 0 {
-					m.StartedGroupIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.StartedGroupIds = append(m.StartedGroupIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field StartedGroupIds", wireType)
-			}
 		case 2:
 			if wireType == 1 {
 				var v uint64
@@ -26623,65 +25231,6 @@ func (m *HeartbeatRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 122:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LogEnd", wireType)
-			}
-			m.LogEnd = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LogEnd |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 123:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasAcceptedLoss", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasAcceptedLoss = bool(v != 0)
-		case 124:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasLostWrites", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasLostWrites = bool(v != 0)
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SafePoint", wireType)
@@ -26773,25 +25322,6 @@ func (m *HeartbeatRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 400:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
-			}
-			m.ClusterVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ClusterVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 401:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ShardWatermarks", wireType)
@@ -27746,76 +26276,6 @@ func (m *HeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 221:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RebuildAttempts", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.RebuildAttempts == nil {
-				m.RebuildAttempts = &RebuildAttempts{}
-			}
-			if err := m.RebuildAttempts.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 223:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Cutoffs", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Cutoffs = append(m.Cutoffs, &HistoryCutoff{})
-			if err := m.Cutoffs[len(m.Cutoffs)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 400:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
@@ -27853,58 +26313,6 @@ func (m *HeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
-			}
-		case 822:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.RejectedClusterIds = append(m.RejectedClusterIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.RejectedClusterIds) == 0 {
-					m.RejectedClusterIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.RejectedClusterIds = append(m.RejectedClusterIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field RejectedClusterIds", wireType)
 			}
 		case 840:
 			if wireType != 0 {
@@ -29174,179 +27582,6 @@ func (m *AdmitMoveRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *FenceStoresRequest) UnmarshalVTUnsafe(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: FenceStoresRequest: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: FenceStoresRequest: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.NodeIds = append(m.NodeIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.NodeIds) == 0 {
-					m.NodeIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.NodeIds = append(m.NodeIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field NodeIds", wireType)
-			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *FenceStoresResponse) UnmarshalVTUnsafe(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: FenceStoresResponse: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: FenceStoresResponse: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Timestamp", wireType)
-			}
-			m.Timestamp = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Timestamp |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
 func (m *RegisteredShards) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -29410,16 +27645,6 @@ func (m *RegisteredShards) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 2:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SenderNodeId", wireType)
-			}
-			m.SenderNodeId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SenderNodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -30400,25 +28625,6 @@ func (m *ClusterStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 250:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ImportedRestoreTimestamp", wireType)
-			}
-			m.ImportedRestoreTimestamp = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ImportedRestoreTimestamp |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 300:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CoordinatorMembership", wireType)
@@ -30561,26 +28767,6 @@ func (m *ClusterStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 842:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRebuilding", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsRebuilding = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -32038,6 +30224,26 @@ func (m *CoordinatorState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovering", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecovering = bool(v != 0)
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TimestampLimit", wireType)
@@ -32329,25 +30535,6 @@ func (m *CoordinatorState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 250:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ImportedRestoreTimestamp", wireType)
-			}
-			m.ImportedRestoreTimestamp = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ImportedRestoreTimestamp |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 260:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AppliedChecksum", wireType)
@@ -33538,6 +31725,26 @@ func (m *CoordinatorCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishesRecovery", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FinishesRecovery = bool(v != 0)
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TimestampLimit", wireType)
@@ -33829,25 +32036,6 @@ func (m *CoordinatorCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 250:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ImportedRestoreTimestamp", wireType)
-			}
-			m.ImportedRestoreTimestamp = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ImportedRestoreTimestamp |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 270:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TermId", wireType)

@@ -2,33 +2,26 @@ package pb
 
 import "fmt"
 
-// MissingShardRecovery is RecoveryWait.MissingNode while a store that has accepted a loss of
-// writes waits for that command.
-const MissingShardRecovery = "recover-shards"
+// RecoveryAdvice is part of each message for a loss that only a recovery ends.
+const RecoveryAdvice = "stop the cluster, and run cutwater recover"
 
-// MissingStoreAnswers is RecoveryWait.MissingNode while such a store has not heard from all others.
+// MissingStoreAnswers is RecoveryWait.MissingNode while a store with lost writes has not heard from its peers.
 const MissingStoreAnswers = "the answers of all stores"
-
-// MissingUnnamedStores is RecoveryWait.MissingNode while a rebuild of the coordinators may not know of every store.
-const MissingUnnamedStores = "stores that no report names"
 
 // MissingCurrentCoordinators is RecoveryWait.MissingNode while the stores know a later
 // membership of the coordinators than the waiting one and its peers, or the peers have not confirmed theirs.
 const MissingCurrentCoordinators = "the current coordinators"
 
-// MissingOriginalCluster is RecoveryWait.MissingNode while a rebuild cannot tell which cluster to take over.
-const MissingOriginalCluster = "the stores of the original cluster"
-
 // MissingCoordinatorQuorum is RecoveryWait.MissingNode while empty nodes have the addresses of half or more of the voters.
 const MissingCoordinatorQuorum = "a majority of the coordinators"
 
-// MissingShardLeader is RecoveryWait.MissingNode while a rebuild has surveyed the stores, and a shard has no leader.
-const MissingShardLeader = "the leader of a shard"
+// MissingRecoveredReplicas is RecoveryWait.MissingNode until every shard of a recovered cluster has a quorum.
+const MissingRecoveredReplicas = "the replicas of the recovered shards"
 
 // DescribeRemedy tells an operator how to end a RecoveryWait, and when that is safe.
 func DescribeRemedy(missingNode, remedy string) string {
 	switch missingNode {
-	case MissingShardRecovery, MissingStoreAnswers, MissingUnnamedStores, MissingCurrentCoordinators, MissingOriginalCluster, MissingCoordinatorQuorum, MissingShardLeader:
+	case MissingStoreAnswers, MissingCurrentCoordinators, MissingCoordinatorQuorum, MissingRecoveredReplicas:
 		return remedy
 	}
 	return fmt.Sprintf("start %s or, only if no data directory was restored from a copy, %s", missingNode, remedy)

@@ -304,7 +304,7 @@ func (x InspectRequest_Subject) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use InspectRequest_Subject.Descriptor instead.
 func (InspectRequest_Subject) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{34, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{33, 0}
 }
 
 type RequestBatch struct {
@@ -500,8 +500,6 @@ type Request struct {
 	//	*Request_AwaitChecksum
 	//	*Request_OfferLeadership
 	//	*Request_Describe
-	//	*Request_CommitLog
-	//	*Request_Salvage
 	//	*Request_StageImport
 	//	*Request_ReadCheckpoint
 	//	*Request_FetchResponse
@@ -872,24 +870,6 @@ func (x *Request) GetDescribe() *DescribeRequest {
 	return nil
 }
 
-func (x *Request) GetCommitLog() *ShardDescriptor {
-	if x != nil {
-		if x, ok := x.Body.(*Request_CommitLog); ok {
-			return x.CommitLog
-		}
-	}
-	return nil
-}
-
-func (x *Request) GetSalvage() *SalvageRequest {
-	if x != nil {
-		if x, ok := x.Body.(*Request_Salvage); ok {
-			return x.Salvage
-		}
-	}
-	return nil
-}
-
 func (x *Request) GetStageImport() *StagedImport {
 	if x != nil {
 		if x, ok := x.Body.(*Request_StageImport); ok {
@@ -1055,15 +1035,6 @@ type Request_Describe struct {
 	Describe *DescribeRequest `protobuf:"bytes,50,opt,name=describe,proto3,oneof"`
 }
 
-type Request_CommitLog struct {
-	// Applies the whole log of a replica whose shard has lost its quorum.
-	CommitLog *ShardDescriptor `protobuf:"bytes,51,opt,name=commit_log,json=commitLog,proto3,oneof"`
-}
-
-type Request_Salvage struct {
-	Salvage *SalvageRequest `protobuf:"bytes,52,opt,name=salvage,proto3,oneof"`
-}
-
 type Request_StageImport struct {
 	StageImport *StagedImport `protobuf:"bytes,501,opt,name=stage_import,json=stageImport,proto3,oneof"`
 }
@@ -1143,10 +1114,6 @@ func (*Request_AwaitChecksum) isRequest_Body() {}
 func (*Request_OfferLeadership) isRequest_Body() {}
 
 func (*Request_Describe) isRequest_Body() {}
-
-func (*Request_CommitLog) isRequest_Body() {}
-
-func (*Request_Salvage) isRequest_Body() {}
 
 func (*Request_StageImport) isRequest_Body() {}
 
@@ -3088,10 +3055,6 @@ func (x *FinishClaimRequest) GetRows() []*NotifiedRow {
 type DescribeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ListsReplicas bool                   `protobuf:"varint,1,opt,name=lists_replicas,json=listsReplicas,proto3" json:"lists_replicas,omitempty"`
-	// Without it, a store with quarantined replicas refuses to list the others.
-	AcceptsPartialList bool `protobuf:"varint,230,opt,name=accepts_partial_list,json=acceptsPartialList,proto3" json:"accepts_partial_list,omitempty"`
-	// Only with lists_replicas.
-	ListsTombstones bool `protobuf:"varint,231,opt,name=lists_tombstones,json=listsTombstones,proto3" json:"lists_tombstones,omitempty"`
 	// Set by the coordinators' leader, for a store whose heartbeats do not reach it, and before a change.
 	CoordinatorGroup *CoordinatorGroup `protobuf:"bytes,170,opt,name=coordinator_group,json=coordinatorGroup,proto3" json:"coordinator_group,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -3131,20 +3094,6 @@ func (*DescribeRequest) Descriptor() ([]byte, []int) {
 func (x *DescribeRequest) GetListsReplicas() bool {
 	if x != nil {
 		return x.ListsReplicas
-	}
-	return false
-}
-
-func (x *DescribeRequest) GetAcceptsPartialList() bool {
-	if x != nil {
-		return x.AcceptsPartialList
-	}
-	return false
-}
-
-func (x *DescribeRequest) GetListsTombstones() bool {
-	if x != nil {
-		return x.ListsTombstones
 	}
 	return false
 }
@@ -3236,19 +3185,8 @@ type StoreDescription struct {
 	Generation uint64                `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	Replicas   []*ReplicaDescription `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The store also has quarantined replicas, which are omitted.
-	IsPartialList bool `protobuf:"varint,230,opt,name=is_partial_list,json=isPartialList,proto3" json:"is_partial_list,omitempty"`
-	// By shard ID, if requested. Release v0.4.0 sends none.
-	Tombstones map[uint64]*Tombstone `protobuf:"bytes,231,rep,name=tombstones,proto3" json:"tombstones,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	NodeId     uint64                `protobuf:"fixed64,120,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// Both are from Barriers, and set only with the replicas.
-	FencedNodeIds []uint64 `protobuf:"fixed64,121,rep,packed,name=fenced_node_ids,json=fencedNodeIds,proto3" json:"fenced_node_ids,omitempty"`
-	StoreNodeIds  []uint64 `protobuf:"fixed64,122,rep,packed,name=store_node_ids,json=storeNodeIds,proto3" json:"store_node_ids,omitempty"`
-	// The store has lost writes, and will not catch up with a descriptor that is newer than its replica.
-	IsAcceptingLoss bool `protobuf:"varint,123,opt,name=is_accepting_loss,json=isAcceptingLoss,proto3" json:"is_accepting_loss,omitempty"`
-	// The store lacks a commit that it has acknowledged, and has not found it on a peer yet.
-	IsLocatingLostCommits bool `protobuf:"varint,211,opt,name=is_locating_lost_commits,json=isLocatingLostCommits,proto3" json:"is_locating_lost_commits,omitempty"`
-	// The heartbeats of this process that coordinators without an unfinished rebuild have answered.
-	AnsweredHeartbeatCount uint64 `protobuf:"varint,124,opt,name=answered_heartbeat_count,json=answeredHeartbeatCount,proto3" json:"answered_heartbeat_count,omitempty"`
+	IsPartialList bool   `protobuf:"varint,230,opt,name=is_partial_list,json=isPartialList,proto3" json:"is_partial_list,omitempty"`
+	NodeId        uint64 `protobuf:"fixed64,120,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// The newest that the store knows or, with the replicas, that it has stored.
 	CoordinatorGroup *CoordinatorGroup `protobuf:"bytes,170,opt,name=coordinator_group,json=coordinatorGroup,proto3" json:"coordinator_group,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -3320,51 +3258,9 @@ func (x *StoreDescription) GetIsPartialList() bool {
 	return false
 }
 
-func (x *StoreDescription) GetTombstones() map[uint64]*Tombstone {
-	if x != nil {
-		return x.Tombstones
-	}
-	return nil
-}
-
 func (x *StoreDescription) GetNodeId() uint64 {
 	if x != nil {
 		return x.NodeId
-	}
-	return 0
-}
-
-func (x *StoreDescription) GetFencedNodeIds() []uint64 {
-	if x != nil {
-		return x.FencedNodeIds
-	}
-	return nil
-}
-
-func (x *StoreDescription) GetStoreNodeIds() []uint64 {
-	if x != nil {
-		return x.StoreNodeIds
-	}
-	return nil
-}
-
-func (x *StoreDescription) GetIsAcceptingLoss() bool {
-	if x != nil {
-		return x.IsAcceptingLoss
-	}
-	return false
-}
-
-func (x *StoreDescription) GetIsLocatingLostCommits() bool {
-	if x != nil {
-		return x.IsLocatingLostCommits
-	}
-	return false
-}
-
-func (x *StoreDescription) GetAnsweredHeartbeatCount() uint64 {
-	if x != nil {
-		return x.AnsweredHeartbeatCount
 	}
 	return 0
 }
@@ -3380,10 +3276,8 @@ type ReplicaDescription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State *ShardState            `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// The end of the replica's log.
-	LastTerm  uint64 `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	// The replica's stored term.
-	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm      uint64 `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3439,102 +3333,6 @@ func (x *ReplicaDescription) GetLastIndex() uint64 {
 	return 0
 }
 
-func (x *ReplicaDescription) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-// SalvageRequest creates shards in place of rows that have lost their quorum.
-type SalvageRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The replica that holds all their rows, and is destroyed. Unset for empty shards.
-	Source *ShardDescriptor   `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
-	Shards []*ShardDescriptor `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
-	// The observed columns and the greatest safe point of all surviving replicas.
-	ObservedColumns []*ObservedColumn `protobuf:"bytes,3,rep,name=observed_columns,json=observedColumns,proto3" json:"observed_columns,omitempty"`
-	SafePoint       uint64            `protobuf:"varint,4,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
-	// The shards' fence. An earlier transaction may have read versions that are lost.
-	Fence uint64 `protobuf:"varint,5,opt,name=fence,proto3" json:"fence,omitempty"`
-	// With observed_columns, as in ShardState.
-	ObserverRemovals []*RemoveObserverCommand `protobuf:"bytes,20,rep,name=observer_removals,json=observerRemovals,proto3" json:"observer_removals,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *SalvageRequest) Reset() {
-	*x = SalvageRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[29]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SalvageRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SalvageRequest) ProtoMessage() {}
-
-func (x *SalvageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[29]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SalvageRequest.ProtoReflect.Descriptor instead.
-func (*SalvageRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{29}
-}
-
-func (x *SalvageRequest) GetSource() *ShardDescriptor {
-	if x != nil {
-		return x.Source
-	}
-	return nil
-}
-
-func (x *SalvageRequest) GetShards() []*ShardDescriptor {
-	if x != nil {
-		return x.Shards
-	}
-	return nil
-}
-
-func (x *SalvageRequest) GetObservedColumns() []*ObservedColumn {
-	if x != nil {
-		return x.ObservedColumns
-	}
-	return nil
-}
-
-func (x *SalvageRequest) GetSafePoint() uint64 {
-	if x != nil {
-		return x.SafePoint
-	}
-	return 0
-}
-
-func (x *SalvageRequest) GetFence() uint64 {
-	if x != nil {
-		return x.Fence
-	}
-	return 0
-}
-
-func (x *SalvageRequest) GetObserverRemovals() []*RemoveObserverCommand {
-	if x != nil {
-		return x.ObserverRemovals
-	}
-	return nil
-}
-
 // OfferLeadershipRequest precedes a transfer of leadership to the addressed store,
 // which fails it to refuse the leadership.
 type OfferLeadershipRequest struct {
@@ -3549,7 +3347,7 @@ type OfferLeadershipRequest struct {
 
 func (x *OfferLeadershipRequest) Reset() {
 	*x = OfferLeadershipRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[30]
+	mi := &file_cutwater_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3561,7 +3359,7 @@ func (x *OfferLeadershipRequest) String() string {
 func (*OfferLeadershipRequest) ProtoMessage() {}
 
 func (x *OfferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[30]
+	mi := &file_cutwater_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3574,7 +3372,7 @@ func (x *OfferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*OfferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{30}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OfferLeadershipRequest) GetShardStart() []byte {
@@ -3615,7 +3413,7 @@ type AwaitRetryRequest struct {
 
 func (x *AwaitRetryRequest) Reset() {
 	*x = AwaitRetryRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[31]
+	mi := &file_cutwater_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3627,7 +3425,7 @@ func (x *AwaitRetryRequest) String() string {
 func (*AwaitRetryRequest) ProtoMessage() {}
 
 func (x *AwaitRetryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[31]
+	mi := &file_cutwater_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3640,7 +3438,7 @@ func (x *AwaitRetryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitRetryRequest.ProtoReflect.Descriptor instead.
 func (*AwaitRetryRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{31}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AwaitRetryRequest) GetColumn() []byte {
@@ -3708,7 +3506,7 @@ type ProgressRequest struct {
 
 func (x *ProgressRequest) Reset() {
 	*x = ProgressRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[32]
+	mi := &file_cutwater_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3720,7 +3518,7 @@ func (x *ProgressRequest) String() string {
 func (*ProgressRequest) ProtoMessage() {}
 
 func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[32]
+	mi := &file_cutwater_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3733,7 +3531,7 @@ func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
 func (*ProgressRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{32}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ProgressRequest) GetObserver() string {
@@ -3792,7 +3590,7 @@ type ProgressResponse struct {
 
 func (x *ProgressResponse) Reset() {
 	*x = ProgressResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[33]
+	mi := &file_cutwater_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3804,7 +3602,7 @@ func (x *ProgressResponse) String() string {
 func (*ProgressResponse) ProtoMessage() {}
 
 func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[33]
+	mi := &file_cutwater_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3817,7 +3615,7 @@ func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressResponse.ProtoReflect.Descriptor instead.
 func (*ProgressResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{33}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ProgressResponse) GetStableTimestamp() uint64 {
@@ -3920,7 +3718,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[34]
+	mi := &file_cutwater_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3932,7 +3730,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[34]
+	mi := &file_cutwater_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3945,7 +3743,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{34}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *InspectRequest) GetSubject() InspectRequest_Subject {
@@ -3991,7 +3789,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[35]
+	mi := &file_cutwater_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4003,7 +3801,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[35]
+	mi := &file_cutwater_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4016,7 +3814,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{35}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *InspectResponse) GetObservedColumns() []*ObservedColumn {
@@ -4067,7 +3865,7 @@ type InspectedEntry struct {
 
 func (x *InspectedEntry) Reset() {
 	*x = InspectedEntry{}
-	mi := &file_cutwater_store_proto_msgTypes[36]
+	mi := &file_cutwater_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4079,7 +3877,7 @@ func (x *InspectedEntry) String() string {
 func (*InspectedEntry) ProtoMessage() {}
 
 func (x *InspectedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[36]
+	mi := &file_cutwater_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4092,7 +3890,7 @@ func (x *InspectedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectedEntry.ProtoReflect.Descriptor instead.
 func (*InspectedEntry) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{36}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *InspectedEntry) GetRow() []byte {
@@ -4166,7 +3964,7 @@ type BlockedRow struct {
 
 func (x *BlockedRow) Reset() {
 	*x = BlockedRow{}
-	mi := &file_cutwater_store_proto_msgTypes[37]
+	mi := &file_cutwater_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4178,7 +3976,7 @@ func (x *BlockedRow) String() string {
 func (*BlockedRow) ProtoMessage() {}
 
 func (x *BlockedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[37]
+	mi := &file_cutwater_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4191,7 +3989,7 @@ func (x *BlockedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedRow.ProtoReflect.Descriptor instead.
 func (*BlockedRow) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{37}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BlockedRow) GetRow() []byte {
@@ -4241,7 +4039,7 @@ type SampleRequest struct {
 
 func (x *SampleRequest) Reset() {
 	*x = SampleRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[38]
+	mi := &file_cutwater_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4253,7 +4051,7 @@ func (x *SampleRequest) String() string {
 func (*SampleRequest) ProtoMessage() {}
 
 func (x *SampleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[38]
+	mi := &file_cutwater_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4266,7 +4064,7 @@ func (x *SampleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleRequest.ProtoReflect.Descriptor instead.
 func (*SampleRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{38}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SampleRequest) GetEpoch() uint64 {
@@ -4296,7 +4094,7 @@ type SampleResponse struct {
 
 func (x *SampleResponse) Reset() {
 	*x = SampleResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[39]
+	mi := &file_cutwater_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4308,7 +4106,7 @@ func (x *SampleResponse) String() string {
 func (*SampleResponse) ProtoMessage() {}
 
 func (x *SampleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[39]
+	mi := &file_cutwater_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4321,7 +4119,7 @@ func (x *SampleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleResponse.ProtoReflect.Descriptor instead.
 func (*SampleResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{39}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SampleResponse) GetLoadRows() [][]byte {
@@ -4355,7 +4153,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[40]
+	mi := &file_cutwater_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4367,7 +4165,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[40]
+	mi := &file_cutwater_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4380,7 +4178,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{40}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SplitRequest) GetIsPinned() bool {
@@ -4400,7 +4198,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[41]
+	mi := &file_cutwater_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4412,7 +4210,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[41]
+	mi := &file_cutwater_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4425,7 +4223,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{41}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MergeRequest) GetRight() *ShardDescriptor {
@@ -4450,7 +4248,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[42]
+	mi := &file_cutwater_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4462,7 +4260,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[42]
+	mi := &file_cutwater_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4475,7 +4273,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{42}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MoveRequest) GetShardId() uint64 {
@@ -4516,7 +4314,7 @@ type AwaitMovesRequest struct {
 
 func (x *AwaitMovesRequest) Reset() {
 	*x = AwaitMovesRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[43]
+	mi := &file_cutwater_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4528,7 +4326,7 @@ func (x *AwaitMovesRequest) String() string {
 func (*AwaitMovesRequest) ProtoMessage() {}
 
 func (x *AwaitMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[43]
+	mi := &file_cutwater_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4541,7 +4339,7 @@ func (x *AwaitMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitMovesRequest.ProtoReflect.Descriptor instead.
 func (*AwaitMovesRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{43}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{42}
 }
 
 type TransferLeaderRequest struct {
@@ -4553,7 +4351,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[44]
+	mi := &file_cutwater_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4565,7 +4363,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[44]
+	mi := &file_cutwater_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4578,7 +4376,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{44}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TransferLeaderRequest) GetToNodeId() uint64 {
@@ -4602,7 +4400,7 @@ type BackupCursor struct {
 
 func (x *BackupCursor) Reset() {
 	*x = BackupCursor{}
-	mi := &file_cutwater_store_proto_msgTypes[45]
+	mi := &file_cutwater_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4614,7 +4412,7 @@ func (x *BackupCursor) String() string {
 func (*BackupCursor) ProtoMessage() {}
 
 func (x *BackupCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[45]
+	mi := &file_cutwater_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4627,7 +4425,7 @@ func (x *BackupCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupCursor.ProtoReflect.Descriptor instead.
 func (*BackupCursor) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{45}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *BackupCursor) GetStart() []byte {
@@ -4670,7 +4468,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[46]
+	mi := &file_cutwater_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4682,7 +4480,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[46]
+	mi := &file_cutwater_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4695,7 +4493,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{46}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *BackupRequest) GetSinceTimestamp() uint64 {
@@ -4737,7 +4535,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[47]
+	mi := &file_cutwater_store_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4749,7 +4547,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[47]
+	mi := &file_cutwater_store_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4762,7 +4560,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{47}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *BackupResponse) GetChunk() *BackupChunk {
@@ -4792,7 +4590,7 @@ type OccupancyRequest struct {
 
 func (x *OccupancyRequest) Reset() {
 	*x = OccupancyRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[48]
+	mi := &file_cutwater_store_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4804,7 +4602,7 @@ func (x *OccupancyRequest) String() string {
 func (*OccupancyRequest) ProtoMessage() {}
 
 func (x *OccupancyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[48]
+	mi := &file_cutwater_store_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4817,7 +4615,7 @@ func (x *OccupancyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OccupancyRequest.ProtoReflect.Descriptor instead.
 func (*OccupancyRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{48}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *OccupancyRequest) GetMetadataPrefix() []byte {
@@ -4845,7 +4643,7 @@ type OccupancyResponse struct {
 
 func (x *OccupancyResponse) Reset() {
 	*x = OccupancyResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[49]
+	mi := &file_cutwater_store_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4857,7 +4655,7 @@ func (x *OccupancyResponse) String() string {
 func (*OccupancyResponse) ProtoMessage() {}
 
 func (x *OccupancyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[49]
+	mi := &file_cutwater_store_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4870,7 +4668,7 @@ func (x *OccupancyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OccupancyResponse.ProtoReflect.Descriptor instead.
 func (*OccupancyResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{49}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *OccupancyResponse) GetRestore() *RestoreState {
@@ -4905,7 +4703,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\tresponses\x18\x01 \x03(\v2\x12.cutwater.ResponseR\tresponses\x126\n" +
 	"\x17history_start_timestamp\x18\x02 \x01(\x04R\x15historyStartTimestamp\x12\x1f\n" +
 	"\vtimeline_id\x18\r \x01(\fR\n" +
-	"timelineId\"\xa4\x12\n" +
+	"timelineId\"\xb2\x11\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -4948,10 +4746,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\fawait_freeze\x18\x14 \x01(\v2\x15.cutwater.MergeIntentH\x00R\vawaitFreeze\x12B\n" +
 	"\x0eawait_checksum\x18\x15 \x01(\v2\x19.cutwater.ChecksumCommandH\x00R\rawaitChecksum\x12M\n" +
 	"\x10offer_leadership\x18\x1e \x01(\v2 .cutwater.OfferLeadershipRequestH\x00R\x0fofferLeadership\x127\n" +
-	"\bdescribe\x182 \x01(\v2\x19.cutwater.DescribeRequestH\x00R\bdescribe\x12:\n" +
-	"\n" +
-	"commit_log\x183 \x01(\v2\x19.cutwater.ShardDescriptorH\x00R\tcommitLog\x124\n" +
-	"\asalvage\x184 \x01(\v2\x18.cutwater.SalvageRequestH\x00R\asalvage\x12<\n" +
+	"\bdescribe\x182 \x01(\v2\x19.cutwater.DescribeRequestH\x00R\bdescribe\x12<\n" +
 	"\fstage_import\x18\xf5\x03 \x01(\v2\x16.cutwater.StagedImportH\x00R\vstageImport\x12E\n" +
 	"\x0fread_checkpoint\x18\xf6\x03 \x01(\v2\x19.cutwater.ShardDescriptorH\x00R\x0ereadCheckpoint\x12(\n" +
 	"\x0efetch_response\x18\x82\x01 \x01(\x06H\x00R\rfetchResponseB\x06\n" +
@@ -5160,11 +4955,9 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x12FinishClaimRequest\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\x06R\aclaimId\x12)\n" +
-	"\x04rows\x18\x03 \x03(\v2\x15.cutwater.NotifiedRowR\x04rows\"\xe1\x01\n" +
+	"\x04rows\x18\x03 \x03(\v2\x15.cutwater.NotifiedRowR\x04rows\"\x82\x01\n" +
 	"\x0fDescribeRequest\x12%\n" +
-	"\x0elists_replicas\x18\x01 \x01(\bR\rlistsReplicas\x121\n" +
-	"\x14accepts_partial_list\x18\xe6\x01 \x01(\bR\x12acceptsPartialList\x12*\n" +
-	"\x10lists_tombstones\x18\xe7\x01 \x01(\bR\x0flistsTombstones\x12H\n" +
+	"\x0elists_replicas\x18\x01 \x01(\bR\rlistsReplicas\x12H\n" +
 	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\"\xa1\x01\n" +
 	"\x10CoordinatorGroup\x12\x1d\n" +
 	"\n" +
@@ -5174,7 +4967,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"generation\x12-\n" +
 	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\x12\x1f\n" +
 	"\vis_changing\x18\x04 \x01(\bR\n" +
-	"isChanging\"\xf9\x05\n" +
+	"isChanging\"\xea\x02\n" +
 	"\x10StoreDescription\x12Q\n" +
 	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
 	"\n" +
@@ -5183,34 +4976,14 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x128\n" +
 	"\breplicas\x18\x03 \x03(\v2\x1c.cutwater.ReplicaDescriptionR\breplicas\x12'\n" +
-	"\x0fis_partial_list\x18\xe6\x01 \x01(\bR\risPartialList\x12K\n" +
-	"\n" +
-	"tombstones\x18\xe7\x01 \x03(\v2*.cutwater.StoreDescription.TombstonesEntryR\n" +
-	"tombstones\x12\x17\n" +
-	"\anode_id\x18x \x01(\x06R\x06nodeId\x12&\n" +
-	"\x0ffenced_node_ids\x18y \x03(\x06R\rfencedNodeIds\x12$\n" +
-	"\x0estore_node_ids\x18z \x03(\x06R\fstoreNodeIds\x12*\n" +
-	"\x11is_accepting_loss\x18{ \x01(\bR\x0fisAcceptingLoss\x128\n" +
-	"\x18is_locating_lost_commits\x18\xd3\x01 \x01(\bR\x15isLocatingLostCommits\x128\n" +
-	"\x18answered_heartbeat_count\x18| \x01(\x04R\x16answeredHeartbeatCount\x12H\n" +
-	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\x1aR\n" +
-	"\x0fTombstonesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.cutwater.TombstoneR\x05value:\x028\x01\"\x90\x01\n" +
+	"\x0fis_partial_list\x18\xe6\x01 \x01(\bR\risPartialList\x12\x17\n" +
+	"\anode_id\x18x \x01(\x06R\x06nodeId\x12H\n" +
+	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\"|\n" +
 	"\x12ReplicaDescription\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.cutwater.ShardStateR\x05state\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"\xbe\x02\n" +
-	"\x0eSalvageRequest\x121\n" +
-	"\x06source\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x06source\x121\n" +
-	"\x06shards\x18\x02 \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards\x12C\n" +
-	"\x10observed_columns\x18\x03 \x03(\v2\x18.cutwater.ObservedColumnR\x0fobservedColumns\x12\x1d\n" +
-	"\n" +
-	"safe_point\x18\x04 \x01(\x04R\tsafePoint\x12\x14\n" +
-	"\x05fence\x18\x05 \x01(\x04R\x05fence\x12L\n" +
-	"\x11observer_removals\x18\x14 \x03(\v2\x1f.cutwater.RemoveObserverCommandR\x10observerRemovals\"\\\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\"\\\n" +
 	"\x16OfferLeadershipRequest\x12\x1f\n" +
 	"\vshard_start\x18( \x01(\fR\n" +
 	"shardStart\x12!\n" +
@@ -5334,7 +5107,7 @@ func file_cutwater_store_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_store_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_cutwater_store_proto_goTypes = []any{
 	(Failure_Code)(0),                     // 0: cutwater.Failure.Code
 	(ConditionalWriteResponse_Outcome)(0), // 1: cutwater.ConditionalWriteResponse.Outcome
@@ -5370,159 +5143,148 @@ var file_cutwater_store_proto_goTypes = []any{
 	(*CoordinatorGroup)(nil),              // 31: cutwater.CoordinatorGroup
 	(*StoreDescription)(nil),              // 32: cutwater.StoreDescription
 	(*ReplicaDescription)(nil),            // 33: cutwater.ReplicaDescription
-	(*SalvageRequest)(nil),                // 34: cutwater.SalvageRequest
-	(*OfferLeadershipRequest)(nil),        // 35: cutwater.OfferLeadershipRequest
-	(*AwaitRetryRequest)(nil),             // 36: cutwater.AwaitRetryRequest
-	(*ProgressRequest)(nil),               // 37: cutwater.ProgressRequest
-	(*ProgressResponse)(nil),              // 38: cutwater.ProgressResponse
-	(*InspectRequest)(nil),                // 39: cutwater.InspectRequest
-	(*InspectResponse)(nil),               // 40: cutwater.InspectResponse
-	(*InspectedEntry)(nil),                // 41: cutwater.InspectedEntry
-	(*BlockedRow)(nil),                    // 42: cutwater.BlockedRow
-	(*SampleRequest)(nil),                 // 43: cutwater.SampleRequest
-	(*SampleResponse)(nil),                // 44: cutwater.SampleResponse
-	(*SplitRequest)(nil),                  // 45: cutwater.SplitRequest
-	(*MergeRequest)(nil),                  // 46: cutwater.MergeRequest
-	(*MoveRequest)(nil),                   // 47: cutwater.MoveRequest
-	(*AwaitMovesRequest)(nil),             // 48: cutwater.AwaitMovesRequest
-	(*TransferLeaderRequest)(nil),         // 49: cutwater.TransferLeaderRequest
-	(*BackupCursor)(nil),                  // 50: cutwater.BackupCursor
-	(*BackupRequest)(nil),                 // 51: cutwater.BackupRequest
-	(*BackupResponse)(nil),                // 52: cutwater.BackupResponse
-	(*OccupancyRequest)(nil),              // 53: cutwater.OccupancyRequest
-	(*OccupancyResponse)(nil),             // 54: cutwater.OccupancyResponse
-	nil,                                   // 55: cutwater.StoreDescription.TombstonesEntry
-	(*ObservedColumn)(nil),                // 56: cutwater.ObservedColumn
-	(*SafePointCommand)(nil),              // 57: cutwater.SafePointCommand
-	(*MergeCommand)(nil),                  // 58: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),               // 59: cutwater.ChecksumCommand
-	(*RemoveObserverCommand)(nil),         // 60: cutwater.RemoveObserverCommand
-	(*RestoreState)(nil),                  // 61: cutwater.RestoreState
-	(*ImportCommand)(nil),                 // 62: cutwater.ImportCommand
-	(*BulkScanRequest)(nil),               // 63: cutwater.BulkScanRequest
-	(*CutRangeRequest)(nil),               // 64: cutwater.CutRangeRequest
-	(*MergeIntent)(nil),                   // 65: cutwater.MergeIntent
-	(*ShardDescriptor)(nil),               // 66: cutwater.ShardDescriptor
-	(*StagedImport)(nil),                  // 67: cutwater.StagedImport
-	(*BulkScanResponse)(nil),              // 68: cutwater.BulkScanResponse
-	(*CutRangeResponse)(nil),              // 69: cutwater.CutRangeResponse
-	(*Checkpoint)(nil),                    // 70: cutwater.Checkpoint
-	(*RunList)(nil),                       // 71: cutwater.RunList
-	(*CoordinatorPosition)(nil),           // 72: cutwater.CoordinatorPosition
-	(*ShardState)(nil),                    // 73: cutwater.ShardState
-	(*BackupChunk)(nil),                   // 74: cutwater.BackupChunk
-	(*Tombstone)(nil),                     // 75: cutwater.Tombstone
-	(*TimestampRequest)(nil),              // 76: cutwater.TimestampRequest
-	(*TimestampResponse)(nil),             // 77: cutwater.TimestampResponse
+	(*OfferLeadershipRequest)(nil),        // 34: cutwater.OfferLeadershipRequest
+	(*AwaitRetryRequest)(nil),             // 35: cutwater.AwaitRetryRequest
+	(*ProgressRequest)(nil),               // 36: cutwater.ProgressRequest
+	(*ProgressResponse)(nil),              // 37: cutwater.ProgressResponse
+	(*InspectRequest)(nil),                // 38: cutwater.InspectRequest
+	(*InspectResponse)(nil),               // 39: cutwater.InspectResponse
+	(*InspectedEntry)(nil),                // 40: cutwater.InspectedEntry
+	(*BlockedRow)(nil),                    // 41: cutwater.BlockedRow
+	(*SampleRequest)(nil),                 // 42: cutwater.SampleRequest
+	(*SampleResponse)(nil),                // 43: cutwater.SampleResponse
+	(*SplitRequest)(nil),                  // 44: cutwater.SplitRequest
+	(*MergeRequest)(nil),                  // 45: cutwater.MergeRequest
+	(*MoveRequest)(nil),                   // 46: cutwater.MoveRequest
+	(*AwaitMovesRequest)(nil),             // 47: cutwater.AwaitMovesRequest
+	(*TransferLeaderRequest)(nil),         // 48: cutwater.TransferLeaderRequest
+	(*BackupCursor)(nil),                  // 49: cutwater.BackupCursor
+	(*BackupRequest)(nil),                 // 50: cutwater.BackupRequest
+	(*BackupResponse)(nil),                // 51: cutwater.BackupResponse
+	(*OccupancyRequest)(nil),              // 52: cutwater.OccupancyRequest
+	(*OccupancyResponse)(nil),             // 53: cutwater.OccupancyResponse
+	(*ObservedColumn)(nil),                // 54: cutwater.ObservedColumn
+	(*SafePointCommand)(nil),              // 55: cutwater.SafePointCommand
+	(*MergeCommand)(nil),                  // 56: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),               // 57: cutwater.ChecksumCommand
+	(*RemoveObserverCommand)(nil),         // 58: cutwater.RemoveObserverCommand
+	(*RestoreState)(nil),                  // 59: cutwater.RestoreState
+	(*ImportCommand)(nil),                 // 60: cutwater.ImportCommand
+	(*BulkScanRequest)(nil),               // 61: cutwater.BulkScanRequest
+	(*CutRangeRequest)(nil),               // 62: cutwater.CutRangeRequest
+	(*MergeIntent)(nil),                   // 63: cutwater.MergeIntent
+	(*StagedImport)(nil),                  // 64: cutwater.StagedImport
+	(*ShardDescriptor)(nil),               // 65: cutwater.ShardDescriptor
+	(*BulkScanResponse)(nil),              // 66: cutwater.BulkScanResponse
+	(*CutRangeResponse)(nil),              // 67: cutwater.CutRangeResponse
+	(*Checkpoint)(nil),                    // 68: cutwater.Checkpoint
+	(*RunList)(nil),                       // 69: cutwater.RunList
+	(*CoordinatorPosition)(nil),           // 70: cutwater.CoordinatorPosition
+	(*ShardState)(nil),                    // 71: cutwater.ShardState
+	(*BackupChunk)(nil),                   // 72: cutwater.BackupChunk
+	(*TimestampRequest)(nil),              // 73: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),             // 74: cutwater.TimestampResponse
 }
 var file_cutwater_store_proto_depIdxs = []int32{
-	7,   // 0: cutwater.RequestBatch.requests:type_name -> cutwater.Request
-	9,   // 1: cutwater.ResponseBatch.responses:type_name -> cutwater.Response
-	17,  // 2: cutwater.Request.read:type_name -> cutwater.ReadRequest
-	19,  // 3: cutwater.Request.prewrite:type_name -> cutwater.PrewriteRequest
-	20,  // 4: cutwater.Request.conditional_write:type_name -> cutwater.ConditionalWriteRequest
-	22,  // 5: cutwater.Request.decide:type_name -> cutwater.DecideRequest
-	24,  // 6: cutwater.Request.resolve:type_name -> cutwater.ResolveRequest
-	28,  // 7: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
-	29,  // 8: cutwater.Request.finish_claim:type_name -> cutwater.FinishClaimRequest
-	37,  // 9: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
-	56,  // 10: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
-	57,  // 11: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
-	45,  // 12: cutwater.Request.split:type_name -> cutwater.SplitRequest
-	46,  // 13: cutwater.Request.merge:type_name -> cutwater.MergeRequest
-	58,  // 14: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
-	47,  // 15: cutwater.Request.move:type_name -> cutwater.MoveRequest
-	49,  // 16: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
-	59,  // 17: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
-	36,  // 18: cutwater.Request.await_retry:type_name -> cutwater.AwaitRetryRequest
-	60,  // 19: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
-	39,  // 20: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
-	51,  // 21: cutwater.Request.backup:type_name -> cutwater.BackupRequest
-	53,  // 22: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
-	61,  // 23: cutwater.Request.restore:type_name -> cutwater.RestoreState
-	62,  // 24: cutwater.Request.import:type_name -> cutwater.ImportCommand
-	10,  // 25: cutwater.Request.read_candidates:type_name -> cutwater.CandidatesRequest
-	63,  // 26: cutwater.Request.bulk_scan:type_name -> cutwater.BulkScanRequest
-	64,  // 27: cutwater.Request.cut_range:type_name -> cutwater.CutRangeRequest
-	43,  // 28: cutwater.Request.sample:type_name -> cutwater.SampleRequest
-	48,  // 29: cutwater.Request.await_moves:type_name -> cutwater.AwaitMovesRequest
-	25,  // 30: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
-	65,  // 31: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
-	59,  // 32: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
-	35,  // 33: cutwater.Request.offer_leadership:type_name -> cutwater.OfferLeadershipRequest
-	30,  // 34: cutwater.Request.describe:type_name -> cutwater.DescribeRequest
-	66,  // 35: cutwater.Request.commit_log:type_name -> cutwater.ShardDescriptor
-	34,  // 36: cutwater.Request.salvage:type_name -> cutwater.SalvageRequest
-	67,  // 37: cutwater.Request.stage_import:type_name -> cutwater.StagedImport
-	66,  // 38: cutwater.Request.read_checkpoint:type_name -> cutwater.ShardDescriptor
-	8,   // 39: cutwater.Response.announcement:type_name -> cutwater.LeaderAnnouncement
-	13,  // 40: cutwater.Response.failure:type_name -> cutwater.Failure
-	18,  // 41: cutwater.Response.read:type_name -> cutwater.ReadResponse
-	21,  // 42: cutwater.Response.conditional_write:type_name -> cutwater.ConditionalWriteResponse
-	23,  // 43: cutwater.Response.decide:type_name -> cutwater.DecideResponse
-	38,  // 44: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
-	26,  // 45: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
-	66,  // 46: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
-	40,  // 47: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
-	52,  // 48: cutwater.Response.backup:type_name -> cutwater.BackupResponse
-	54,  // 49: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
-	11,  // 50: cutwater.Response.candidates:type_name -> cutwater.CandidatesResponse
-	12,  // 51: cutwater.Response.stored_replica:type_name -> cutwater.StoredReplica
-	68,  // 52: cutwater.Response.bulk_scan:type_name -> cutwater.BulkScanResponse
-	69,  // 53: cutwater.Response.cut_range:type_name -> cutwater.CutRangeResponse
-	32,  // 54: cutwater.Response.description:type_name -> cutwater.StoreDescription
-	44,  // 55: cutwater.Response.sample:type_name -> cutwater.SampleResponse
-	50,  // 56: cutwater.CandidatesResponse.resume:type_name -> cutwater.BackupCursor
-	70,  // 57: cutwater.StoredReplica.checkpoint:type_name -> cutwater.Checkpoint
-	71,  // 58: cutwater.StoredReplica.runs:type_name -> cutwater.RunList
-	0,   // 59: cutwater.Failure.code:type_name -> cutwater.Failure.Code
-	14,  // 60: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
-	15,  // 61: cutwater.Failure.conflicts:type_name -> cutwater.Cell
-	66,  // 62: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
-	15,  // 63: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
-	16,  // 64: cutwater.ReadRequest.start_column:type_name -> cutwater.ColumnAddress
-	15,  // 65: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
-	16,  // 66: cutwater.ReadResponse.resume_column:type_name -> cutwater.ColumnAddress
-	15,  // 67: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
-	1,   // 68: cutwater.ConditionalWriteResponse.outcomes:type_name -> cutwater.ConditionalWriteResponse.Outcome
-	2,   // 69: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
-	3,   // 70: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
-	27,  // 71: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
-	15,  // 72: cutwater.NotifiedRow.cells:type_name -> cutwater.Cell
-	27,  // 73: cutwater.RenewClaimRequest.rows:type_name -> cutwater.NotifiedRow
-	27,  // 74: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
-	31,  // 75: cutwater.DescribeRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	72,  // 76: cutwater.StoreDescription.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	33,  // 77: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
-	55,  // 78: cutwater.StoreDescription.tombstones:type_name -> cutwater.StoreDescription.TombstonesEntry
-	31,  // 79: cutwater.StoreDescription.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	73,  // 80: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
-	66,  // 81: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
-	66,  // 82: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
-	56,  // 83: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
-	60,  // 84: cutwater.SalvageRequest.observer_removals:type_name -> cutwater.RemoveObserverCommand
-	42,  // 85: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
-	4,   // 86: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
-	41,  // 87: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
-	56,  // 88: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
-	41,  // 89: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
-	41,  // 90: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
-	60,  // 91: cutwater.InspectResponse.observer_removals:type_name -> cutwater.RemoveObserverCommand
-	66,  // 92: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
-	74,  // 93: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
-	50,  // 94: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
-	50,  // 95: cutwater.OccupancyRequest.ignored_rows:type_name -> cutwater.BackupCursor
-	61,  // 96: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
-	75,  // 97: cutwater.StoreDescription.TombstonesEntry.value:type_name -> cutwater.Tombstone
-	5,   // 98: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
-	76,  // 99: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	6,   // 100: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
-	77,  // 101: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	100, // [100:102] is the sub-list for method output_type
-	98,  // [98:100] is the sub-list for method input_type
-	98,  // [98:98] is the sub-list for extension type_name
-	98,  // [98:98] is the sub-list for extension extendee
-	0,   // [0:98] is the sub-list for field type_name
+	7,  // 0: cutwater.RequestBatch.requests:type_name -> cutwater.Request
+	9,  // 1: cutwater.ResponseBatch.responses:type_name -> cutwater.Response
+	17, // 2: cutwater.Request.read:type_name -> cutwater.ReadRequest
+	19, // 3: cutwater.Request.prewrite:type_name -> cutwater.PrewriteRequest
+	20, // 4: cutwater.Request.conditional_write:type_name -> cutwater.ConditionalWriteRequest
+	22, // 5: cutwater.Request.decide:type_name -> cutwater.DecideRequest
+	24, // 6: cutwater.Request.resolve:type_name -> cutwater.ResolveRequest
+	28, // 7: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
+	29, // 8: cutwater.Request.finish_claim:type_name -> cutwater.FinishClaimRequest
+	36, // 9: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
+	54, // 10: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
+	55, // 11: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
+	44, // 12: cutwater.Request.split:type_name -> cutwater.SplitRequest
+	45, // 13: cutwater.Request.merge:type_name -> cutwater.MergeRequest
+	56, // 14: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
+	46, // 15: cutwater.Request.move:type_name -> cutwater.MoveRequest
+	48, // 16: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
+	57, // 17: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
+	35, // 18: cutwater.Request.await_retry:type_name -> cutwater.AwaitRetryRequest
+	58, // 19: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
+	38, // 20: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
+	50, // 21: cutwater.Request.backup:type_name -> cutwater.BackupRequest
+	52, // 22: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
+	59, // 23: cutwater.Request.restore:type_name -> cutwater.RestoreState
+	60, // 24: cutwater.Request.import:type_name -> cutwater.ImportCommand
+	10, // 25: cutwater.Request.read_candidates:type_name -> cutwater.CandidatesRequest
+	61, // 26: cutwater.Request.bulk_scan:type_name -> cutwater.BulkScanRequest
+	62, // 27: cutwater.Request.cut_range:type_name -> cutwater.CutRangeRequest
+	42, // 28: cutwater.Request.sample:type_name -> cutwater.SampleRequest
+	47, // 29: cutwater.Request.await_moves:type_name -> cutwater.AwaitMovesRequest
+	25, // 30: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
+	63, // 31: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
+	57, // 32: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
+	34, // 33: cutwater.Request.offer_leadership:type_name -> cutwater.OfferLeadershipRequest
+	30, // 34: cutwater.Request.describe:type_name -> cutwater.DescribeRequest
+	64, // 35: cutwater.Request.stage_import:type_name -> cutwater.StagedImport
+	65, // 36: cutwater.Request.read_checkpoint:type_name -> cutwater.ShardDescriptor
+	8,  // 37: cutwater.Response.announcement:type_name -> cutwater.LeaderAnnouncement
+	13, // 38: cutwater.Response.failure:type_name -> cutwater.Failure
+	18, // 39: cutwater.Response.read:type_name -> cutwater.ReadResponse
+	21, // 40: cutwater.Response.conditional_write:type_name -> cutwater.ConditionalWriteResponse
+	23, // 41: cutwater.Response.decide:type_name -> cutwater.DecideResponse
+	37, // 42: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
+	26, // 43: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
+	65, // 44: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
+	39, // 45: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
+	51, // 46: cutwater.Response.backup:type_name -> cutwater.BackupResponse
+	53, // 47: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
+	11, // 48: cutwater.Response.candidates:type_name -> cutwater.CandidatesResponse
+	12, // 49: cutwater.Response.stored_replica:type_name -> cutwater.StoredReplica
+	66, // 50: cutwater.Response.bulk_scan:type_name -> cutwater.BulkScanResponse
+	67, // 51: cutwater.Response.cut_range:type_name -> cutwater.CutRangeResponse
+	32, // 52: cutwater.Response.description:type_name -> cutwater.StoreDescription
+	43, // 53: cutwater.Response.sample:type_name -> cutwater.SampleResponse
+	49, // 54: cutwater.CandidatesResponse.resume:type_name -> cutwater.BackupCursor
+	68, // 55: cutwater.StoredReplica.checkpoint:type_name -> cutwater.Checkpoint
+	69, // 56: cutwater.StoredReplica.runs:type_name -> cutwater.RunList
+	0,  // 57: cutwater.Failure.code:type_name -> cutwater.Failure.Code
+	14, // 58: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
+	15, // 59: cutwater.Failure.conflicts:type_name -> cutwater.Cell
+	65, // 60: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
+	15, // 61: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
+	16, // 62: cutwater.ReadRequest.start_column:type_name -> cutwater.ColumnAddress
+	15, // 63: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
+	16, // 64: cutwater.ReadResponse.resume_column:type_name -> cutwater.ColumnAddress
+	15, // 65: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
+	1,  // 66: cutwater.ConditionalWriteResponse.outcomes:type_name -> cutwater.ConditionalWriteResponse.Outcome
+	2,  // 67: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
+	3,  // 68: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
+	27, // 69: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
+	15, // 70: cutwater.NotifiedRow.cells:type_name -> cutwater.Cell
+	27, // 71: cutwater.RenewClaimRequest.rows:type_name -> cutwater.NotifiedRow
+	27, // 72: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
+	31, // 73: cutwater.DescribeRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	70, // 74: cutwater.StoreDescription.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	33, // 75: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
+	31, // 76: cutwater.StoreDescription.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	71, // 77: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
+	41, // 78: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
+	4,  // 79: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
+	40, // 80: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
+	54, // 81: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
+	40, // 82: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
+	40, // 83: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
+	58, // 84: cutwater.InspectResponse.observer_removals:type_name -> cutwater.RemoveObserverCommand
+	65, // 85: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
+	72, // 86: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
+	49, // 87: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
+	49, // 88: cutwater.OccupancyRequest.ignored_rows:type_name -> cutwater.BackupCursor
+	59, // 89: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
+	5,  // 90: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
+	73, // 91: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	6,  // 92: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
+	74, // 93: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	92, // [92:94] is the sub-list for method output_type
+	90, // [90:92] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_store_proto_init() }
@@ -5568,8 +5330,6 @@ func file_cutwater_store_proto_init() {
 		(*Request_AwaitChecksum)(nil),
 		(*Request_OfferLeadership)(nil),
 		(*Request_Describe)(nil),
-		(*Request_CommitLog)(nil),
-		(*Request_Salvage)(nil),
 		(*Request_StageImport)(nil),
 		(*Request_ReadCheckpoint)(nil),
 		(*Request_FetchResponse)(nil),
@@ -5580,7 +5340,7 @@ func file_cutwater_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_store_proto_rawDesc), len(file_cutwater_store_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   51,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

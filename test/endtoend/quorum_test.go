@@ -3,9 +3,10 @@
 package endtoend
 
 import (
-	"fmt"
+	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -14,18 +15,10 @@ import (
 
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/api"
-	"github.com/cutwater/cutwater/internal/node"
 )
 
 // quorumChangeCount is the length of the crawl before a failure, and again after it.
 const quorumChangeCount = 1000
-
-type recoveredRanges struct {
-	Ranges []struct {
-		Start       string `json:"start"`
-		SourceStore string `json:"source_store"`
-	} `json:"ranges"`
-}
 
 func (d *deployment) ingestCrawl(changeCount int64) {
 	pipeGeneratedChanges(d.t, *seedFlag, changeCount, func(changes io.Reader) { d.runClient(d.t, changes, "ingest", "-") })
@@ -49,10 +42,6 @@ func (d *deployment) declareLost(stores ...*process) {
 	}
 }
 
-func (d *deployment) recoverShards(flags ...string) (string, error) {
-	return runCommand(d.t.Context(), nil, append([]string{"recover-shards", "--json", "--coordinators", d.joinCoordinatorAddresses()}, flags...)...)
-}
-
 // waitForReplication returns once every shard has three replicas, all on live stores.
 func (d *deployment) waitForReplication() {
 	waitUntil(d.t, "every shard has three replicas", func() bool {
@@ -62,59 +51,86 @@ func (d *deployment) waitForReplication() {
 	})
 }
 
-func (d *deployment) formatRebuildClusterFlag() string {
-	identity, err := node.ReadIdentity(d.stores[0].getDataDirectory())
-	require.NoError(d.t, err)
-	return fmt.Sprintf("--rebuild-cluster-id=%x", identity.ClusterId)
-}
-
 func (p *process) deleteData() {
 	p.stop(syscall.SIGKILL)
 	require.NoError(p.deployment.t, os.RemoveAll(p.getDataDirectory()))
 }
 
-func TestRecoverShardsAfterLossOfTwoStores(t *testing.T) {
+// planRecovery stops the coordinators and stores, and returns the result of "recover plan" for survivors.
+func (d *deployment) planRecovery(survivors []*process, flags ...string) (plan string, err error) {
+	for _, p := range slices.Concat(d.coordinators, d.stores) {
+		p.stop(syscall.SIGKILL)
+	}
+	arguments := append([]string{"recover", "plan", "--coordinators", d.joinCoordinatorAddresses()}, flags...)
+	for _, store := range survivors {
+		report, err := runCommand(d.t.Context(), nil, "recover", "inspect", "--data-dir", store.getDataDirectory())
+		require.NoError(d.t, err)
+		arguments = append(arguments, d.writeFile(report))
+	}
+	return runCommand(d.t.Context(), nil, arguments...)
+}
+
+func (d *deployment) writeFile(content string) (path string) {
+	path = filepath.Join(d.t.TempDir(), "file.json")
+	require.NoError(d.t, os.WriteFile(path, []byte(content), 0o600))
+	return path
+}
+
+// recoverCluster follows the manual. The workers and gateways keep running. Each former directory
+// gets the suffix ".former".
+func (d *deployment) recoverCluster(survivors ...*process) {
+	plan, err := d.planRecovery(survivors, "--accept-data-loss")
+	require.NoError(d.t, err)
+	planPath, nodes := d.writeFile(plan), slices.Concat(d.coordinators, d.stores)
+	for _, p := range nodes {
+		path, source := p.getDataDirectory(), "--coordinator="+p.address
+		require.NoError(d.t, errors.Join(os.MkdirAll(path, 0o700), os.Rename(path, path+".former")))
+		if p.role == "store" {
+			source = "--data-dir=" + path + ".former"
+		}
+		if p.role != "store" || slices.Contains(survivors, p) {
+			_, err := runCommand(d.t.Context(), nil, "recover", "apply", "--plan", planPath, source, "--output-dir", path)
+			require.NoError(d.t, err)
+		}
+	}
+	startProcesses(nodes...)
+	waitUntil(d.t, "the new cluster serves", func() bool {
+		_, err := runCommand(d.t.Context(), nil, "wait", "--timeout=5s", "--endpoint", d.endpoint)
+		return err == nil
+	})
+}
+
+// requireFormerDirectoriesAreRefused starts each node on its former directory, and then on the current one.
+func requireFormerDirectoriesAreRefused(nodes ...*process) {
+	for _, p := range nodes {
+		p.stop(syscall.SIGTERM)
+		p.start("--data-dir", p.getDataDirectory()+".former")
+		p.requireFailure("belongs to cluster")
+		p.start()
+		waitUntilReady(p)
+	}
+}
+
+func TestRecoveryAfterLossOfTwoStores(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t, 3, "--split-bytes=4MiB")
 	d.ingestCrawl(quorumChangeCount)
 	// The survivor then has every commit, so that the test can expect an exact result.
 	d.runClient(t, nil, "verify", "--replicas")
-	_, err := d.recoverShards("--accept-data-loss")
-	require.ErrorContains(t, err, "every shard has a majority")
+	// A store that is only paused still has its lock.
+	require.NoError(t, d.stores[1].command.Process.Signal(syscall.SIGSTOP))
+	_, err := runCommand(t.Context(), nil, "recover", "inspect", "--data-dir", d.stores[1].getDataDirectory())
+	require.ErrorContains(t, err, "must be stopped")
 
-	lost := d.stores[1:]
-	for _, store := range lost {
-		require.NoError(t, store.command.Process.Signal(syscall.SIGSTOP))
+	plan, err := d.planRecovery(d.stores[:1])
+	require.Empty(t, plan)
+	for _, expected := range []string{"NO QUORUM", "Stores without a report: store-", "--accept-data-loss prints"} {
+		require.ErrorContains(t, err, expected)
 	}
-	_, err = d.recoverShards("--accept-data-loss")
-	require.ErrorContains(t, err, "must answer or be declared lost")
-	// A gateway that starts now cannot open the index, and must still take the declaration.
-	d.gateways[0].stop(syscall.SIGKILL)
-	d.gateways[0].start()
-	d.declareLost(lost...)
-	_, err = d.recoverShards("--accept-data-loss")
-	require.ErrorContains(t, err, "may only be slow")
-
-	for _, store := range lost {
-		store.stop(syscall.SIGKILL)
-	}
-	plan, err := d.recoverShards()
-	require.ErrorContains(t, err, "nothing was changed; --accept-data-loss")
-	require.NotEmpty(t, decodeJSON[recoveredRanges](t, plan).Ranges)
-	result, err := d.recoverShards("--accept-data-loss")
-	require.NoError(t, err)
-	for _, recovered := range decodeJSON[recoveredRanges](t, result).Ranges {
-		require.Equal(t, "store-1", recovered.SourceStore, recovered.Start)
-	}
+	d.recoverCluster(d.stores[0])
 	d.requireGeneratedCrawl(t, *seedFlag, quorumChangeCount)
-
-	for _, store := range lost {
-		store.start()
-		store.requireFailure("shards were recovered without store")
-		store.deleteData()
-		store.start()
-	}
 	d.waitForReplication()
+	requireFormerDirectoriesAreRefused(d.stores[:2]...)
 	d.ingestCrawl(2 * quorumChangeCount)
 	d.requireGeneratedCrawl(t, *seedFlag, 2*quorumChangeCount)
 	d.runClient(t, nil, "verify", "--replicas")
@@ -129,82 +145,21 @@ func TestRepairAndReplayAfterRecoveryFromStaleStore(t *testing.T) {
 	d.stores[0].stop(syscall.SIGKILL)
 	background.waitForProgress(t, quorumChangeCount)
 	changeCount := background.stopLoad(t)
-	for _, store := range d.stores[1:] {
-		store.deleteData()
-	}
-	startProcesses(d.stores...)
-	waitUntilReady(d.stores[1:]...)
-	waitUntil(t, "the survivor answers", func() bool {
-		plan, _ := d.recoverShards()
-		return plan != ""
-	})
-	_, err := d.recoverShards("--accept-data-loss")
-	require.NoError(t, err)
+	d.recoverCluster(d.stores[0])
 	d.runClient(t, nil, "verify", "--repair")
 	d.ingestCrawl(changeCount)
 	d.requireGeneratedCrawl(t, *seedFlag, changeCount)
 }
 
-func TestRebuildOfCoordinatorsAfterLossOfMajority(t *testing.T) {
+func TestRecoveryAfterLossOfCoordinators(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t, 3, "--split-bytes=4MiB")
 	d.ingestCrawl(quorumChangeCount)
-	rebuildFlag, clusterFlag := "--rebuild-from="+d.joinCoordinatorAddresses(), d.formatRebuildClusterFlag()
-	first, survivor := d.coordinators[0], d.coordinators[2]
-	first.deleteData()
-	first.start("--accept-data-loss", rebuildFlag)
-	first.requireFailure("is running; a rebuild is only for")
-
+	d.coordinators[0].deleteData()
 	d.coordinators[1].deleteData()
-	survivor.stop(syscall.SIGKILL)
-	survivor.start("--accept-data-loss", rebuildFlag)
-	survivor.requireFailure("a rebuild needs an empty data directory")
-	require.NoError(t, os.Rename(survivor.getDataDirectory(), survivor.getDataDirectory()+".former"))
-	for _, coordinator := range d.coordinators {
-		coordinator.start("--accept-data-loss", rebuildFlag, clusterFlag, "--rebuild-store-count=3")
-	}
-	// No other process restarts.
-	waitUntilReady(d.coordinators...)
+	d.recoverCluster(d.stores...)
 	d.requireGeneratedCrawl(t, *seedFlag, quorumChangeCount)
-
-	survivor.stop(syscall.SIGTERM)
-	survivor.start("--data-dir", survivor.getDataDirectory()+".former")
-	survivor.requireFailure("belongs to cluster")
-	survivor.start()
-	d.ingestCrawl(2 * quorumChangeCount)
-	d.requireGeneratedCrawl(t, *seedFlag, 2*quorumChangeCount)
-}
-
-func TestRebuildOfCoordinatorsAtNewAddressesStopsFormerGroup(t *testing.T) {
-	t.Parallel()
-	d := startDeployment(t, 3, "--split-bytes=4MiB")
-	d.ingestCrawl(quorumChangeCount)
-	former, formerAddresses := d.coordinators, d.joinCoordinatorAddresses()
-	d.coordinators = d.newProcesses("coordinator", 3)
-	for _, coordinator := range d.coordinators {
-		coordinator.name += "-new"
-	}
-	d.coordinators[0].start("--accept-data-loss", "--rebuild-from", formerAddresses)
-	d.coordinators[0].requireFailure("is running; a rebuild is only for")
-
-	for _, p := range slices.Concat(former, d.listProcesses()) {
-		p.stop(syscall.SIGKILL)
-	}
-	// One member with the flag is enough.
-	d.coordinators[0].start("--accept-data-loss", "--rebuild-from", formerAddresses, d.formatRebuildClusterFlag(), "--rebuild-store-count=3")
-	startProcesses(d.listProcesses()[1:]...)
-	waitUntilReady(d.listProcesses()...)
-	d.requireGeneratedCrawl(t, *seedFlag, quorumChangeCount)
-
-	current := d.coordinators
-	d.coordinators = former
-	startProcesses(former...)
-	d.coordinators = current
-	// Each leader exits, until no quorum is left.
-	waitUntil(t, "two former coordinators exit", func() bool {
-		return len(slices.DeleteFunc(slices.Clone(former), (*process).hasExited)) <= 1
-	})
-	former[slices.IndexFunc(former, (*process).hasExited)].requireFailure("has replaced this one")
+	requireFormerDirectoriesAreRefused(d.coordinators[2])
 	d.ingestCrawl(2 * quorumChangeCount)
 	d.requireGeneratedCrawl(t, *seedFlag, 2*quorumChangeCount)
 }

@@ -83,6 +83,24 @@ func TestEveryStoredClusterOpens(t *testing.T) {
 	})
 }
 
+func TestEveryStoredClusterIsRecovered(t *testing.T) {
+	t.Parallel()
+	forEachFixture(t, "testdata/cluster-*.zip", []string{releasedClusterPath}, func(t *testing.T, path string) {
+		t.Parallel()
+		directory := extractArchive(t, path)
+		s := startSystem(t, clustertest.Options{CoordinatorCount: coordinatorCount, StoreCount: storeCount})
+		for _, store := range s.cluster.StoreNodes {
+			store.Stop()
+			store.Disk = loadDisk(t, directory, store.Name)
+		}
+		s.cluster.Recover(s.cluster.StoreNodes...)
+		s.client = s.cluster.NewClient()
+		s.startGateway()
+		s.runCommand("", "verify")
+		s.requireContent()
+	})
+}
+
 const lastClusterWithoutTokens = "cluster-6.zip"
 
 // requireCheckpointConversion converts the index ID, which the release of the fixture has allocated.

@@ -37,7 +37,7 @@
 //	repair              two repairs of damaged views, with ingest
 //	schema_upgrade      the upgrade from schema version 1, with ingest
 //	large_transactions  transactions of 6 MiB
-//	lost_quorum         the loss of two disks, recover-shards, a repair and a replay
+//	lost_quorum         the loss of the coordinators and up to two stores, a recovery, a repair and a replay
 //	tls                 ingest, with TLS between the nodes
 //
 // # Replay

@@ -1,17 +1,15 @@
 package simulation
 
 import (
-	"context"
-	"errors"
+	"fmt"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/cutwater/cutwater/internal/recovery/salvage"
+	"github.com/cutwater/cutwater/clustertest"
 )
 
-// prepareLostQuorum wipes two stores at once in the first round, and follows the runbook. Only the
-// changes since all replicas were equal are ingested again, so the surviving copies must have the others.
+// prepareLostQuorum destroys the disks of all coordinators and of up to two stores in the first round, and
+// follows the manual. Only the changes since all replicas were equal are ingested again, so the surviving
+// replicas must have the others.
 func prepareLostQuorum(c *scenario) (runRound func()) {
 	c.pages.ingestAllPages()
 	c.requireProgress("replicate the pages", c.operator.CheckStoresRepaired)
@@ -22,8 +20,7 @@ func prepareLostQuorum(c *scenario) (runRound func()) {
 		if c.roundIndex == 1 {
 			time.Sleep(drawSeconds(c.random, 0, 4))
 			c.pages.ingestGradually(changes)
-			c.wipeStores(drawSubset(c.random, c.listProcesses(roleStore), 2))
-			c.requireProgress("recover the shards", c.recoverShards)
+			c.recoverCluster(drawSubset(c.random, c.listProcesses(roleStore), c.random.IntN(3)))
 			c.hasLostStoreData = true
 			c.storeDiskMutex.Unlock()
 			c.retryCommand("verify", "--repair")
@@ -34,28 +31,23 @@ func prepareLostQuorum(c *scenario) (runRound func()) {
 	}
 }
 
-// wipeStores restarts stores with empty disks, which declares their former ones lost.
-func (c *scenario) wipeStores(stores []*process) {
-	for _, p := range stores {
+// recoverCluster kills all processes, and starts a new cluster without the disks of lostStores.
+// The faults continue while that replicates its shards.
+func (c *scenario) recoverCluster(lostStores []*process) {
+	for _, p := range c.processes {
 		p.ownership.Lock()
 		defer p.ownership.Unlock()
 	}
-	forEachProcess(stores, (*process).Kill)
-	for _, p := range stores {
-		p.node.Disk = vfs.NewCrashableMem()
-		p.start()
+	forEachProcess(c.processes, (*process).Kill)
+	var survivors []*clustertest.Node
+	for _, p := range excludeProcesses(c.listProcesses(roleStore), lostStores) {
+		survivors = append(survivors, p.node.Node)
 	}
-}
-
-// recoverShards succeeds once every shard serves.
-func (c *scenario) recoverShards(ctx context.Context) error {
-	ranges, err := salvage.Run(ctx, c.operator.Router)
-	c.logger.Info("recovery of shards ends", "ranges", len(ranges), "error", err)
-	c.counts["recovered ranges"] += len(ranges)
-	if err != nil && !errors.Is(err, salvage.ErrQuorumIntact) {
-		return err
+	plan, err := c.cluster.RecoverDisks(survivors...)
+	if err != nil {
+		c.abort(fmt.Errorf("recovery failed: %w", err))
 	}
-	// The coordinators may not know of the loss yet.
-	_, err = c.operator.Client.GetStableTimestamp(ctx)
-	return err
+	c.counts["recovered shards"] += len(plan.Shards)
+	c.openHarnessClients(c.t, c.operator.Recorder)
+	forEachProcess(c.processes, (*process).start)
 }

@@ -51,6 +51,9 @@ func formatCommandPage(root *cobra.Command) string {
 		fmt.Fprintf(&page, "\n## %s\n\n%s", group.title, strings.Join(items, ""))
 	}
 	for _, command := range root.Commands() {
+		if command.Hidden {
+			continue
+		}
 		page.writeCommand(command)
 	}
 	return page.String()

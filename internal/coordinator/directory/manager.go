@@ -2,7 +2,6 @@ package directory
 
 import (
 	"sync"
-	"sync/atomic"
 
 	"github.com/cutwater/cutwater/internal/base/queue"
 	"github.com/cutwater/cutwater/internal/coordinator/leadership"
@@ -22,19 +21,11 @@ type Manager struct {
 	mutex queue.LongMutex
 	// firstMoveTargets has, as keys, the node IDs of the stores whose first move waits for mutex.
 	firstMoveTargets sync.Map
-	// rejectedFencedStores has, as keys, the node IDs of the fenced stores that have reported with their data.
-	rejectedFencedStores sync.Map
-	lineages             lineageTable
-	// hasSelectedStores is set by SelectStores.
-	hasSelectedStores atomic.Bool
-	// hasReportedLostWrites is set by CheckMinTimestampLimit.
-	hasReportedLostWrites atomic.Bool
-	senders               atomic.Pointer[senderIndex]
 }
 
 // NewManager returns the manager of a cluster whose shards have replicaCount replicas.
 func NewManager(term *leadership.Term, stores *Tracker, replicaCount int) *Manager {
-	return &Manager{term: term, stores: stores, replicaCount: replicaCount, lineages: lineageTable{byNodeID: map[uint64]lineage{}}}
+	return &Manager{term: term, stores: stores, replicaCount: replicaCount}
 }
 
 // findStore returns the current record of a store, or nil.
@@ -42,15 +33,9 @@ func (m *Manager) findStore(nodeID uint64) *pb.StoreRecord {
 	return metadata.FindStore(m.term.State.GetDirectory().GetStores(), nodeID)
 }
 
-// HasRejectedFencedStore reports whether a fenced store has reported with its data in this term.
-func (m *Manager) HasRejectedFencedStore(nodeID uint64) bool {
-	_, isRejected := m.rejectedFencedStores.Load(nodeID)
-	return isRejected
-}
-
 // CreateFirstShard places the shard of all rows, once enough stores are live.
 func (m *Manager) CreateFirstShard() error {
-	if m.term.State.GetFirstShard() != nil || m.term.State.GetRebuild() != nil {
+	if m.term.State.HasShards() {
 		return nil
 	}
 	nodeIDs := placement.ChooseInitialStores(m.stores.ListPlacementStores(), m.replicaCount)

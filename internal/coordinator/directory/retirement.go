@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"strconv"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -18,9 +17,6 @@ import (
 func (m *Manager) RetireStore(request *pb.RetireStoreRequest) error {
 	if err := m.checkHeartbeatsReceived(); err != nil {
 		return err
-	}
-	if m.term.State.IsRebuilding() && len(m.term.State.GetDirectory().GetStores()) == 0 {
-		return status.Error(codes.Unavailable, "the coordinators are rebuilding their state, and have admitted no store yet; cutwater status names what they wait for")
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -37,9 +33,6 @@ func (m *Manager) RetireStore(request *pb.RetireStoreRequest) error {
 		case m.stores.getPlacementState(store) == placement.StoreLive:
 			otherLiveStores = append(otherLiveStores, store)
 		}
-	}
-	if target == nil && request.IsLost {
-		target = m.describeUnknownStore(request.Name)
 	}
 	switch {
 	case target == nil:
@@ -128,37 +121,4 @@ func keepFailureDomain(candidates []*pb.StoreRecord, membership *pb.Membership, 
 	return slices.DeleteFunc(candidates, func(candidate *pb.StoreRecord) bool {
 		return countConflicts(candidate.NodeId) > max(minCount, countConflicts(drainedID))
 	})
-}
-
-// describeUnknownStore returns nil unless name is the ID of a store that has not returned
-// since a rebuild. Rebuilt coordinators know such a store only by the ID in its shards.
-func (m *Manager) describeUnknownStore(name string) *pb.StoreRecord {
-	nodeID, err := strconv.ParseUint(name, 16, 64)
-	if err != nil || m.term.State.GetRebuild() == nil || m.findStore(nodeID) != nil {
-		return nil
-	}
-	return &pb.StoreRecord{NodeId: nodeID, Name: name}
-}
-
-// FenceStores permanently rejects the data directories of lost stores.
-func (m *Manager) FenceStores(nodeIDs []uint64) error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.proposeFences(nodeIDs)
-}
-
-// proposeFences requires the mutex.
-func (m *Manager) proposeFences(nodeIDs []uint64) error {
-	command := &pb.CoordinatorCommand{}
-	for _, nodeID := range nodeIDs {
-		store := m.findStore(nodeID).CloneVT()
-		if !store.GetIsLost() {
-			return status.Errorf(codes.FailedPrecondition, "store %016x is not lost; it may have returned", nodeID)
-		}
-		store.IsFenced, command.Stores = true, append(command.Stores, store)
-	}
-	if len(command.Stores) == 0 {
-		return nil
-	}
-	return m.term.Propose(command)
 }

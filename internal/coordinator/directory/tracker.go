@@ -24,9 +24,7 @@ type Heartbeat struct {
 	Usage              *pb.ProcessUsage
 	RecoveryWaits      []*pb.RecoveryWait
 	Disk               *pb.DiskStatus
-	Generation         uint64
 	TimestampLimit     uint64
-	RebuildJoins       []*pb.RebuildJoin
 	StallCause         string
 	// diskStallTime is that of the first of the consecutive heartbeats with a stalled disk, or zero.
 	diskStallTime time.Time
@@ -41,8 +39,7 @@ type Tracker struct {
 	mutex      sync.Mutex
 	heartbeats map[uint64]Heartbeat
 	// reports has the last of each shard ID.
-	reports            map[uint64]*pb.ShardStatus
-	lastStoreTimestamp uint64
+	reports map[uint64]*pb.ShardStatus
 	// rebuildDelays is keyed by node ID.
 	rebuildDelays map[uint64]time.Duration
 	// inheritedOutages is that of the earlier terms, and nil until the first UpdateRebuildDelays.
@@ -86,13 +83,13 @@ func (t *Tracker) RecordHeartbeat(nodeID uint64, request *pb.HeartbeatRequest) e
 	t.heartbeats[nodeID] = Heartbeat{
 		Time: time.Now(), Events: request.Events, UptimeMilliseconds: request.UptimeMs, Usage: request.Usage, RecoveryWaits: request.RecoveryWaits,
 		Health: newHealthSample(request, t.heartbeats[nodeID]), Disk: request.Disk,
-		Generation: request.Generation, TimestampLimit: request.Barriers.GetTimestampLimit(), RebuildJoins: request.Barriers.GetRebuildJoins(),
-		StallCause: request.StallCause, diskStallTime: computeDiskStallTime(request, t.heartbeats[nodeID]), laggingVoters: request.LaggingVoters,
+		TimestampLimit: request.Barriers.GetTimestampLimit(),
+		StallCause:     request.StallCause, diskStallTime: computeDiskStallTime(request, t.heartbeats[nodeID]),
+		laggingVoters: request.LaggingVoters,
 	}
 	if t.heartbeats[nodeID].diskStallTime.IsZero() {
 		t.hasResponded[nodeID] = true
 	}
-	t.lastStoreTimestamp = max(t.lastStoreTimestamp, request.LastTimestamp)
 	for _, report := range request.Reports {
 		if previous := t.reports[report.Shard.Id].GetReport(); report.Term >= previous.GetTerm() {
 			t.reports[report.Shard.Id] = &pb.ShardStatus{Report: report.CloneVT(), LeaderNodeId: nodeID}
@@ -122,13 +119,6 @@ func (t *Tracker) CopyHeartbeats() map[uint64]Heartbeat {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return maps.Clone(t.heartbeats)
-}
-
-// GetLastTimestamp returns the greatest that a heartbeat has reported.
-func (t *Tracker) GetLastTimestamp() uint64 {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.lastStoreTimestamp
 }
 
 // getHeartbeatAge returns the time since the last heartbeat of a store.

@@ -23,7 +23,7 @@ var ErrNotLeader = status.Error(codes.Unavailable, "coordinator is not the leade
 
 // Config has what a Term needs of its node.
 type Config struct {
-	// ClusterID is that of the coordinators, which after a rebuild differs from that of the stores.
+	// ClusterID is that of the coordinators, which after a rebuild by v0.5.0 or earlier differs from that of the stores.
 	ClusterID uint64
 	Group     *multiraft.Group
 	State     *metadata.State

@@ -17,11 +17,11 @@ func DeriveClusterID(founderNodeIDs []uint64) uint64 {
 }
 
 // WaitForCluster returns the cluster that an empty node joins, and the initial members if it is one
-// of them. It fails if checkPeers does.
+// of them.
 //
 // A cluster is bootstrapped only when every peer answers and none has a cluster, so a
 // coordinator whose disk was wiped joins as a new member.
-func (t *PeerTracker) WaitForCluster(ctx context.Context, checkPeers func([]Peer) error) (initialMemberIDs []uint64, clusterID uint64, err error) {
+func (t *PeerTracker) WaitForCluster(ctx context.Context) (initialMemberIDs []uint64, clusterID uint64, err error) {
 	wait := newStartupWait(t.node)
 	defer wait.clearCause()
 	for clusterID == 0 {
@@ -29,9 +29,6 @@ func (t *PeerTracker) WaitForCluster(ctx context.Context, checkPeers func([]Peer
 			return nil, 0, err
 		}
 		peers := t.ListPeers()
-		if err := checkPeers(peers); err != nil {
-			return nil, 0, err
-		}
 		if initialMemberIDs, clusterID = selectCluster(t.node.GetID(), peers); clusterID == 0 {
 			wait.reportCause(describeClusterWait(peers))
 		}
@@ -48,7 +45,7 @@ func (t *PeerTracker) WaitForOwnCluster(ctx context.Context) error {
 	for {
 		peers := t.ListPeers()
 		if clusterID := findPeerCluster(peers, len(t.config.Addresses)); clusterID != 0 {
-			return t.node.JoinCluster(clusterID)
+			return t.node.JoinCluster(clusterID, 0)
 		}
 		wait.reportCause(describeClusterWait(peers))
 		if err := rpc.Sleep(ctx, startupPollInterval/5); err != nil {

@@ -17,7 +17,7 @@ import (
 // and while it finds no leader it sends its heartbeats to every coordinator of its list.
 
 var errFormerMembership = errors.New("the stores know a later membership of the coordinators, so this data directory is an old copy or that of a retired member; " +
-	"start the current members with their --coordinators or, if their disks are lost, rebuild the group with --rebuild-from and --accept-data-loss")
+	"start the current members with their --coordinators or, if their disks are lost, " + pb.RecoveryAdvice)
 
 // RecordHeartbeat takes what a store knows about the group.
 func (r *Recovery) RecordHeartbeat(request *pb.HeartbeatRequest) {

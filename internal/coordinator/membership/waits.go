@@ -8,7 +8,9 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-const lostQuorumRemedy = "start the former coordinators with their data directories or, if half or more of those are lost, rebuild the group with --rebuild-from and --accept-data-loss"
+const lostQuorumRemedy = "start the former coordinators with their data directories or, " +
+	"if half or more of those are lost, " +
+	pb.RecoveryAdvice
 
 // isEmpty reports whether a node that has never been a member responds at the address.
 func (p Peer) isEmpty() bool { return p.IsUp && len(p.Identity.FounderNodeIds) == 0 }

@@ -18,19 +18,21 @@ func (s *State) DescribeGroup() *pb.CoordinatorGroup {
 	}
 }
 
-// GetRebuild returns nil unless the group has replaced another.
+// GetRebuild returns nil unless v0.5.0 or earlier has replaced another group by this one.
 func (s *State) GetRebuild() *pb.Rebuild {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.stored.Rebuild
 }
 
-// IsRebuilding reports whether the group is still learning its state from the stores.
-func (s *State) IsRebuilding() bool {
-	rebuild := s.GetRebuild()
-	return rebuild != nil && !rebuild.IsComplete
+// IsRecovering reports whether a recovery has created the cluster, and it has not served yet.
+func (s *State) IsRecovering() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.stored.IsRecovering
 }
 
+// applyRebuild applies an entry that v0.5.0 or earlier has left in the log.
 func (s *State) applyRebuild(rebuild *pb.Rebuild) {
 	state := s.stored
 	if rebuild.IsComplete {

@@ -11,6 +11,13 @@ func (s *State) GetFirstShard() *pb.ShardDescriptor {
 	return s.stored.FirstShard
 }
 
+// HasShards reports whether the cluster has created its first shard, or has begun with shards.
+func (s *State) HasShards() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.stored.LastShardId != 0
+}
+
 // ListShards returns up to limit shards, from the one that holds row.
 func (s *State) ListShards(row []byte, limit int) []*pb.ShardDescriptor {
 	s.mutex.RLock()

@@ -30,6 +30,14 @@ type State struct {
 	recentChecksums [recentChecksumCount]uint64
 }
 
+// NewInitialState returns the state with which the nodes founderIDs, in ascending order, begin a cluster.
+func NewInitialState(founderIDs []uint64) *pb.CoordinatorState {
+	return &pb.CoordinatorState{
+		AppliedTerm: multiraft.InitialPosition.Term, AppliedIndex: multiraft.InitialPosition.Index,
+		Membership: pb.NewMembership(founderIDs), FounderNodeIds: founderIDs, Directory: &pb.Directory{},
+	}
+}
+
 // Load takes ownership of stored, a result of Export. clusterID is that of the coordinators.
 func Load(stored *pb.CoordinatorState, clusterID uint64) *State {
 	s := &State{Registry: registry.New(stored.ShardCommits), clusterID: clusterID, stored: stored}
@@ -88,7 +96,7 @@ func (s *State) applyCommand(command *pb.CoordinatorCommand) {
 	state.TimestampLimit = max(state.TimestampLimit, command.TimestampLimit)
 	state.RequestedTimestampLimit = max(state.RequestedTimestampLimit, command.RequestedTimestampLimit)
 	state.HistoryStartTimestamp = max(state.HistoryStartTimestamp, command.HistoryStartTimestamp)
-	state.ImportedRestoreTimestamp = max(state.ImportedRestoreTimestamp, command.ImportedRestoreTimestamp)
+	state.IsRecovering = state.IsRecovering && !command.FinishesRecovery
 	if command.Collector != nil {
 		state.Collector = command.Collector
 	}

@@ -62,13 +62,6 @@ func (s *State) GetHistory() *pb.History {
 	return history
 }
 
-// GetImportedRestoreTimestamp returns that field of pb.CoordinatorState.
-func (s *State) GetImportedRestoreTimestamp() uint64 {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.stored.ImportedRestoreTimestamp
-}
-
 // IsValidLegacyCheckpoint requires that a timestamp has been allocated since the upgrade.
 func (s *State) IsValidLegacyCheckpoint(timestamp, indexID uint64) bool {
 	s.mutex.RLock()

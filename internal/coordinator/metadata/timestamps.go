@@ -8,8 +8,8 @@ import (
 func (s *State) GetTimestampLimit() uint64 {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if s.stored.FirstShard == nil && s.stored.Rebuild == nil {
-		// A cluster without a shard cannot be rebuilt.
+	if s.stored.LastShardId == 0 {
+		// No quorum can store a limit before the first shard exists.
 		return math.MaxUint64
 	}
 	return s.stored.TimestampLimit

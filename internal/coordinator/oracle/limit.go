@@ -12,14 +12,12 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// The ceiling orders the terms of one group, and is lost with it. The limit orders groups:
-// the oracle allocates nothing above a timestamp that a majority of some shard's voters has
-// on disk. A rebuild hears from a majority of every shard, and starts above all their limits.
-// Those stores then stop a former group that reaches them, so its limit rises no further.
+// The ceiling orders the terms of one group, and a rollback of the group lowers it. The limit survives that:
+// the oracle allocates nothing above a timestamp that a majority of some shard's voters has on disk.
 //
-// The limit also orders timelines. The group commits each limit before it requests it, and a store
-// writes it together with the group's position. So a copy of the group that a store accepts
-// has that store's limit, and its new timeline starts above it.
+// The group commits each limit before it requests it, and a store writes it together with the group's
+// position. So a copy of the group that a store accepts has that store's limit, and its new timeline
+// starts above it. A recovery starts above the limits of all stores.
 
 const (
 	timestampsPerSecond = uint64(time.Second/time.Millisecond) << pb.TimestampCounterBits
@@ -40,7 +38,7 @@ const (
 
 var errTimestampLimit = status.Error(codes.Unavailable, "the oracle is waiting for a majority of any shard's stores to raise its timestamp limit")
 
-// RenewRequestedLimit returns the value of pb.HeartbeatResponse.TimestampLimit after any rebuild.
+// RenewRequestedLimit returns the value of pb.HeartbeatResponse.TimestampLimit.
 // It waits for a commit only if the timestamps or the clock have reached the previous value, and
 // no such commit is overdue.
 func (o *Oracle) RenewRequestedLimit() uint64 {
@@ -128,7 +126,7 @@ func (o *Oracle) newSurvivorFilter() func(*pb.Member) bool {
 }
 
 // computeStoredLimit returns the greatest limit that a quorum of some shard has
-// reported. If no quorum is left, all survivors do, so that the shard can be recovered.
+// reported. If no quorum is left, all survivors do, so that the cluster can still report its status.
 func (o *Oracle) computeStoredLimit() (limit uint64) {
 	isSurvivor, shards := o.newSurvivorFilter(), o.term.State.ListShards(nil, math.MaxInt)
 	heartbeats := o.stores.CopyHeartbeats()

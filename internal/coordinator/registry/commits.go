@@ -34,26 +34,6 @@ func (r *Registry) ListCommits(request *pb.RegisterCommitsRequest) (commits []*p
 	return append(commits, r.listHeldCommits(request.HolderNodeId)...)
 }
 
-// HasRegisteredCommit reports whether the shard of report has a position of its term or a later one.
-func (r *Registry) HasRegisteredCommit(report *pb.ShardReport) bool {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	return r.commits[report.Shard.Id].GetTerm() >= report.Term
-}
-
-// HasCommitRecords reports whether any shard has a record.
-func (r *Registry) HasCommitRecords() bool {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	return len(r.commits) > 0
-}
-
-// IsPositionUnknown reports whether the record of a shard that may have commits has no position, as after an accepted loss.
-func (r *Registry) IsPositionUnknown(shardID uint64) bool {
-	commit := r.GetCommit(shardID)
-	return commit != nil && commit.Index == 0 && !commit.IsComplete
-}
-
 // listHeldCommits returns none for a nodeID of zero. The caller holds r.mutex.
 func (r *Registry) listHeldCommits(nodeID uint64) (commits []*pb.ShardCommit) {
 	if nodeID == 0 {

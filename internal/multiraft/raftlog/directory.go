@@ -42,6 +42,7 @@ func (c control) encode() []byte {
 type logDirectory struct {
 	fs          vfs.FS
 	path        string
+	isReadOnly  bool
 	lock        io.Closer
 	handle      vfs.File
 	controlFile vfs.File
@@ -51,19 +52,11 @@ type logDirectory struct {
 // control record and the numbers of the segment files in it. The caller must
 // call close even after an error.
 func (d *logDirectory) open() (c control, numbers []uint32, err error) {
-	if err := d.fs.MkdirAll(d.path, 0o755); err != nil {
-		return c, nil, err
+	if !d.isReadOnly {
+		if err := d.lockForWrites(); err != nil {
+			return c, nil, err
+		}
 	}
-	lock, err := d.fs.Lock(d.joinPath(lockName))
-	if err != nil {
-		return c, nil, fmt.Errorf("lock the directory: %w", err)
-	}
-	d.lock = lock
-	handle, err := d.fs.OpenDir(d.path)
-	if err != nil {
-		return c, nil, err
-	}
-	d.handle = handle
 	names, err := d.fs.List(d.path)
 	if err != nil {
 		return c, nil, err
@@ -76,15 +69,15 @@ func (d *logDirectory) open() (c control, numbers []uint32, err error) {
 		hasControl = hasControl || name == controlName
 	}
 	if !hasControl {
-		if len(numbers) > 0 {
+		if len(numbers) > 0 || d.isReadOnly {
 			return c, nil, fmt.Errorf("%w: %s is missing", ErrCorrupted, controlName)
 		}
 		if err := d.createControl(); err != nil {
 			return c, nil, fmt.Errorf("create %s: %w", controlName, err)
 		}
 	}
-	if c, err = d.readControl(); err != nil {
-		return c, nil, err
+	if c, err = d.readControl(); err != nil || d.isReadOnly {
+		return c, numbers, err
 	}
 	// The previous process may have ended between a change and its sync. Files
 	// are about to be reused on the strength of what was just read.
@@ -92,6 +85,31 @@ func (d *logDirectory) open() (c control, numbers []uint32, err error) {
 		return c, nil, err
 	}
 	return c, numbers, d.handle.Sync()
+}
+
+func (d *logDirectory) lockForWrites() error {
+	if err := d.fs.MkdirAll(d.path, 0o755); err != nil {
+		return err
+	}
+	lock, err := d.fs.Lock(d.joinPath(lockName))
+	if err != nil {
+		return fmt.Errorf("lock the directory: %w", err)
+	}
+	d.lock = lock
+	handle, err := d.fs.OpenDir(d.path)
+	if err != nil {
+		return err
+	}
+	d.handle = handle
+	return nil
+}
+
+// openFile creates a missing file, unless the directory is read-only.
+func (d *logDirectory) openFile(path string) (vfs.File, error) {
+	if d.isReadOnly {
+		return d.fs.Open(path)
+	}
+	return d.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 }
 
 // SyncAncestors makes the name of a new directory durable, and those of its new ancestors. It
@@ -132,15 +150,11 @@ func (d *logDirectory) createControl() error {
 }
 
 func (d *logDirectory) readControl() (control, error) {
-	file, err := d.fs.OpenReadWrite(d.joinPath(controlName), vfs.WriteCategoryUnspecified)
+	file, err := d.openFile(d.joinPath(controlName))
 	if err != nil {
 		return control{}, err
 	}
 	d.controlFile = file
-	return decodeControl(file)
-}
-
-func decodeControl(file vfs.File) (control, error) {
 	data := make([]byte, controlBytes)
 	if _, err := file.ReadAt(data, 0); err != nil && !errors.Is(err, io.EOF) {
 		return control{}, fmt.Errorf("read %s: %w", controlName, err)
@@ -168,7 +182,7 @@ func (d *logDirectory) writeControlAt(data []byte, offset int64) error {
 
 // openSegment opens the file of a segment, and creates it if it is missing.
 func (d *logDirectory) openSegment(number uint32) (*segment, error) {
-	file, err := d.fs.OpenReadWrite(d.getSegmentPath(number), vfs.WriteCategoryUnspecified)
+	file, err := d.openFile(d.getSegmentPath(number))
 	if err != nil {
 		return nil, err
 	}

@@ -26,6 +26,8 @@ type limits struct {
 	replayedSegmentCount int
 }
 
+var defaultLimits = limits{segmentBytes: 16 << 20, chunkBytes: 32 << 10, cacheBytes: 64 << 20, replayedSegmentCount: 4}
+
 // Log is the shared log of a node. Write and Close need one caller at a time;
 // the other methods may run concurrently with them and with each other, and
 // see each Write whole, once it has been written and, if requested, synced.
@@ -63,7 +65,16 @@ type Log struct {
 // sync marker of the last segment: only MarkTail distinguishes it from a torn tail.
 // Damaged entries in segments that are not replayed give that error when they are read.
 func Open(fs vfs.FS, directory string, options ...Option) (*Log, error) {
-	return openWithLimits(fs, directory, limits{segmentBytes: 16 << 20, chunkBytes: 32 << 10, cacheBytes: 64 << 20, replayedSegmentCount: 4}, options...)
+	return openWithLimits(fs, directory, defaultLimits, options...)
+}
+
+// OpenReadOnly is Open for an existing log that no process is writing. It takes no lock and changes no file,
+// and the result must not be written. isTruncated is as in Tail.
+func OpenReadOnly(fs vfs.FS, directory string) (log *Log, isTruncated bool, err error) {
+	if log, err = Open(fs, directory, func(l *Log) { l.directory.isReadOnly = true }); err != nil {
+		return nil, false, err
+	}
+	return log, log.tail.isTruncated, nil
 }
 
 // An Option configures a Log before Open recovers it.
@@ -98,6 +109,9 @@ func openWithLimits(fs vfs.FS, directory string, limits limits, options ...Optio
 // Close makes all writes durable and releases the directory. If the Log has
 // failed, it writes nothing and returns that failure.
 func (l *Log) Close() error {
+	if l.directory.isReadOnly {
+		return l.closeFiles()
+	}
 	err := l.getFailure()
 	if err == nil {
 		err = l.syncTail()

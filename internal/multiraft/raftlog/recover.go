@@ -57,6 +57,9 @@ func (l *Log) recoverState() error {
 		return err
 	}
 	l.tail.syncedLength, l.tail.isTruncated = length, length < markedLength
+	if l.directory.isReadOnly {
+		return nil
+	}
 	if err := l.startSegment(c.lastSegment + 1); err != nil {
 		return err
 	}
@@ -121,7 +124,7 @@ func (l *Log) recoverSegment(s *segment, data []byte, sealed bool) (uint32, erro
 	if length < syncedLength || length == segmentHeaderBytes {
 		return 0, s.newCorruptionError(length, "invalid record in synced data")
 	}
-	if length == syncedLength {
+	if length == syncedLength || l.directory.isReadOnly {
 		return length, nil
 	}
 	// After a failed fsync, Linux keeps serving the pages but marks them clean.

@@ -228,7 +228,7 @@ func (t *Tracker) ReceiveMembership(nonce uint64, current *pb.Membership) Output
 		r.awaitsMembership, readsRegistry = false, t.config.HasRegistry
 		r.adoptMembership(current)
 	})
-	// The source waits for a rebuild or an accepted loss, which change the record, so that is read second.
+	// The source waits until the store has located its lost commits, so the record is read second.
 	output.Nonce, output.ReadsRegistry = nonce, readsRegistry
 	return output
 }

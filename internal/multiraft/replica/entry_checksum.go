@@ -162,7 +162,7 @@ func (r *Replica) rejectConflict(message *pb.RaftMessage) (isRejected bool) {
 	case !exists:
 	case isVoteRequest(message):
 		r.config.Logger.Warn("no vote for a candidate that has another entry at the same term and index; a leader has resumed from a snapshot of its memory; "+
-			"start all replicas and, if the coordinators still elect no leader, rebuild them with --rebuild-from and --accept-data-loss",
+			"start all replicas and, if the coordinators still elect no leader, "+pb.RecoveryAdvice,
 			"candidate", message.From, "term", position.Term, "index", position.Index)
 	case message.Term == position.Term:
 		r.endDivergedTerm(position)

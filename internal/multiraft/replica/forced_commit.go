@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,15 +12,6 @@ import (
 // nonMemberReplicaID is the sender of the messages by which a replica raises its own commit index.
 // Raft takes it for the leader, so no later membership may have it.
 const nonMemberReplicaID uint64 = math.MaxInt64
-
-// CommitLog has the whole log applied, without a quorum. The group must never regain a quorum.
-func (r *Replica) CommitLog() error {
-	if r.leader != nil {
-		return errors.New("the replica leads its group")
-	}
-	r.commitThrough(r.log.GetLastPosition().Index, nonMemberReplicaID)
-	return nil
-}
 
 // CommitPosition has the log applied through a committed position, if the log has that entry.
 func (r *Replica) CommitPosition(position raftlog.Position) {

@@ -117,13 +117,6 @@ func (l *leader) releaseMinorityAcknowledgement(replicaID uint64) {
 	}
 }
 
-// RenewRegistration has a leader register its last commit again, unless a registration is in flight.
-func (r *Replica) RenewRegistration() {
-	if r.leader != nil {
-		r.leader.renewRegistration()
-	}
-}
-
 func (l *leader) renewRegistration() {
 	if l.hasCommittedInTerm && !l.gate.isRegistering {
 		l.registerCommit(l.gate.releasedIndex)

@@ -250,7 +250,6 @@ func (r *Router) newLookup(row []byte, shardCount uint32) *pb.LocateShardsReques
 
 func (r *Router) learnLookup(response *pb.LocateShardsResponse) {
 	r.cacheDirectory(response.GetDirectory(), response.GetHistory().GetStartTimestamp() >= r.GetHistoryStart())
-	raiseTimestamp(&r.lookupHistoryStart, response.GetHistory().GetStartTimestamp())
 	r.learnLocations(response.GetLocations(), false)
 }
 

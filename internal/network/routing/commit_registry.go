@@ -85,7 +85,7 @@ func (s *RegistryRelay) RelayRegistrations(ctx context.Context, request *pb.Rela
 	if request.RelayNodeId != s.nodeID {
 		return nil, status.Errorf(codes.Unavailable, "registry request for relay %x reached node %x", request.RelayNodeId, s.nodeID)
 	}
-	// After a rebuild, one of the two stores may still list the former coordinators.
+	// One of the two stores may still list former coordinators.
 	if listHash := s.router.coordinators.listHash; request.CoordinatorListHash != listHash {
 		return nil, status.Errorf(codes.Unavailable, "coordinator list mismatch: caller_hash=%x relay_hash=%x", request.CoordinatorListHash, listHash)
 	}

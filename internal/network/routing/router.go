@@ -54,8 +54,6 @@ type Router struct {
 	holdingStreams  holdingStreams
 	lookups         singleflight.Group
 	directory       atomic.Pointer[Directory]
-	// lookupHistoryStart is the greatest start of a history in the response to a lookup.
-	lookupHistoryStart atomic.Uint64
 	// lastGapTime is that of the last lookup whose response had no shard for its row.
 	lastGapTime atomic.Pointer[time.Time]
 	// recoversFromRollback is set by EnableRollbackRecovery.
@@ -170,20 +168,6 @@ func (r *Router) PollStore(ctx context.Context, nodeID uint64, request *pb.Reque
 }
 
 func (r *Router) startExchange(request *pb.Request, e *exchange) {
-	if r.isDirectoryCurrent() || isRecoveryRequest(request) {
-		r.sendExchange(request, e)
-		return
-	}
-	go func() {
-		if err := r.refreshDirectory(e.ctx); err != nil {
-			e.finish(nil, err)
-		} else {
-			r.sendExchange(request, e)
-		}
-	}()
-}
-
-func (r *Router) sendExchange(request *pb.Request, e *exchange) {
 	if store, err := r.getStoreClient(e.nodeID, request); err != nil {
 		e.finish(nil, err)
 	} else {
@@ -201,12 +185,9 @@ type storeClientKey struct {
 }
 
 func (r *Router) getStoreClient(nodeID uint64, request *pb.Request) (*storeClient, error) {
-	record := r.GetDirectory().Stores[nodeID]
-	address := record.GetAddress()
+	address := r.GetDirectory().Stores[nodeID].GetAddress()
 	if address == "" {
 		return nil, fmt.Errorf("store %x has no known address", nodeID)
-	} else if record.IsFenced {
-		return nil, fmt.Errorf("shards were recovered without store %q", record.Name)
 	}
 	return r.openStoreClient(storeClientKey{
 		address:   address,

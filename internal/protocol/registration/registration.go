@@ -18,7 +18,7 @@ import (
 //   - A shard ignores the request of a removal that a later registration has overtaken.
 //     That call has seen each shard that the removal had reached, and told the others.
 //
-// So a merge, a salvage, a backup and a client all derive the same from the same shards.
+// So a merge, a recovery, a backup and a client all derive the same from the same shards.
 // A column without a registration timestamp is from data directory version 4. Commands
 // with only such columns have that version's effect, since replicas may replay them.
 //

@@ -91,8 +91,8 @@ func (l *Leader) AdmitCall(c Call) (*pb.RestoreState, error) {
 		// The shard may have been merged away without this replica learning of it.
 		return nil, pb.ErrWrongStore
 	}
-	// These release locks, and must not depend on the oracle.
-	if c.GetDecide() != nil || c.GetResolve() != nil {
+	// These must not depend on the oracle: two release locks, and a recovered cluster waits for moves.
+	if c.GetDecide() != nil || c.GetResolve() != nil || c.GetMove() != nil {
 		return nil, nil
 	}
 	// Waiting for the first stable timestamp keeps the bounds of new locks, and so

@@ -86,7 +86,7 @@ func (r *notifiedRow) isGrantedTo(claimID uint64) bool {
 
 // listProcessed returns the timestamps that a result under claimID clears.
 func (r *notifiedRow) listProcessed(claimID, processedThrough, fence uint64) []uint64 {
-	// A run from before the shard was salvaged may have committed only on the lost stores.
+	// A run from before a recovery may have committed only on the lost stores.
 	// Under a claim of this leader, such a timestamp is that of an old ack.
 	if processedThrough < fence && !r.isGrantedTo(claimID) {
 		return nil

@@ -115,7 +115,7 @@ func (a *applier) isMerging() bool { return a.state.Merge != nil || a.state.Free
 func (a *applier) applyMembership(entry *multiraft.Entry) error {
 	isRemoval := len(entry.Membership.Members) < len(a.state.Shard.Membership.Members)
 	// A shard does not split or merge while it is joint, so neither delays the exit from that state.
-	if a.isMerging() || a.isSalvageSource.Load() || ((isRemoval || entry.Membership.IsJoint()) && a.state.PendingSplit != nil) {
+	if a.isMerging() || ((isRemoval || entry.Membership.IsJoint()) && a.state.PendingSplit != nil) {
 		entry.Result = multiraft.ErrRejected
 		return nil
 	}
@@ -132,6 +132,9 @@ func (a *applier) applyMembership(entry *multiraft.Entry) error {
 }
 
 func (a *applier) destroySelf(tombstone uint64, removal *pb.Membership) error {
+	if a.set.isReplaying {
+		return fmt.Errorf("%w, which removes the replica", errEndOfReplay)
+	}
 	a.set.Tasks.Go(func() { a.set.DestroyReplica(a.Replica, tombstone, removal, nil) })
 	return multiraft.ErrStopped
 }

@@ -100,12 +100,9 @@ func (s *Set) quarantineReplicas(fileNumber uint64, recordIDs []uint64) error {
 	}
 	for index := 0; index < len(shardIDs); index++ {
 		for _, r := range s.ListReplicas() {
-			if r.ID.Group != shardIDs[index] {
-				continue
-			} else if r.isSalvageSource.Load() {
-				return fmt.Errorf("recover-shards uses the replica of shard %d", r.ID.Group)
+			if r.ID.Group == shardIDs[index] {
+				s.stopReplica(r)
 			}
-			s.stopReplica(r)
 		}
 		var stored pb.Checkpoint
 		if err := s.Engine.Catalog.ReadRecord(shardIDs[index], storage.RecordCheckpoint, &stored); err != nil {

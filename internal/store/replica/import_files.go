@@ -62,6 +62,9 @@ func (a *applier) openImportedRuns(list *pb.RunList) (table.Runs, error) {
 		partitions, err := receiver.OpenPartitions(manifest.Partitions)
 		return partitions.ListRuns(), err
 	}
+	if a.set.isReplaying {
+		return nil, fmt.Errorf("%w, which imports files of other stores", errEndOfReplay)
+	}
 	// The fetch may take any time, and a checkpoint that waited for it would hold a flush slot of the store.
 	a.publishPreviousEntries()
 	a.applyMutex.Unlock()
@@ -82,8 +85,7 @@ func (a *applier) fetchImportedRuns(receiver *transfer.Receiver, list *pb.RunLis
 	checkpointReceiver := transfer.NewReceiver(a.set.ctx, a.set.Engine.Directory, 0)
 	defer checkpointReceiver.Close()
 	warningTime := time.Now().Add(fetchWarningInterval)
-	// A salvage accepts the loss of what only the other replicas had.
-	for backoff := (rpc.Backoff{Initial: 50 * time.Millisecond, Max: 2 * time.Second}); !a.isSalvageSource.Load(); {
+	for backoff := (rpc.Backoff{Initial: 50 * time.Millisecond, Max: 2 * time.Second}); ; {
 		for _, nodeID := range a.listPeers() {
 			partitions, err := a.set.FetchRuns(ctx, receiver, list, nodeID)
 			if errors.Is(err, transfer.ErrFileNotFound) {
@@ -102,7 +104,6 @@ func (a *applier) fetchImportedRuns(receiver *transfer.Receiver, list *pb.RunLis
 			return nil, multiraft.ErrStopped
 		}
 	}
-	return nil, nil
 }
 
 // listPeers returns the leader first. It may have joined after the applied membership.
@@ -141,8 +142,10 @@ func (a *applier) restartFromPeer(ctx context.Context, receiver *transfer.Receiv
 	}
 	s.Tasks.Go(func() {
 		defer runs.Release()
-		defer right.runs.Release()
-		_ = s.Engine.CheckError(s.WithLifecycle(s.ctx.Done(), func() error { return s.restartReplica(r, replicaImage{stored.Checkpoint, runs}, right) }))
+		defer right.Runs.Release()
+		_ = s.Engine.CheckError(s.WithLifecycle(s.ctx.Done(), func() error {
+			return s.restartReplica(r, Image{stored.Checkpoint, runs}, right)
+		}))
 	})
 	return multiraft.ErrStopped
 }
@@ -156,12 +159,12 @@ func (s *Set) listReplacedByRestart(r *Replica, state *pb.ShardState) ([]*Replic
 
 // restartReplica starts r again from image, or from its own checkpoint if that can no longer be
 // installed. right is from fetchSplitOffReplica. The caller holds the lifecycle lock.
-func (s *Set) restartReplica(r *Replica, image, right replicaImage) error {
+func (s *Set) restartReplica(r *Replica, image, right Image) error {
 	if s.FindShardReplica(r.GetShard()) != r {
 		return nil
 	}
-	var images []replicaImage
-	replaced, err := s.listReplacedByRestart(r, image.checkpoint.State)
+	var images []Image
+	replaced, err := s.listReplacedByRestart(r, image.Checkpoint.State)
 	if err == nil {
 		replaced, images, err = s.includeSplitOffReplica(replaced, image, right)
 	}

@@ -28,9 +28,9 @@ func (s *Set) findSplitOffHolder(state *pb.ShardState) *Replica {
 
 // fetchSplitOffReplica returns the right shard of the pending split of state, from any member. The
 // image is empty if this store needs none. The caller must release its runs.
-func (s *Set) fetchSplitOffReplica(ctx context.Context, state *pb.ShardState) (replicaImage, error) {
+func (s *Set) fetchSplitOffReplica(ctx context.Context, state *pb.ShardState) (Image, error) {
 	if s.findSplitOffHolder(state) == nil {
-		return replicaImage{}, nil
+		return Image{}, nil
 	}
 	receiver := transfer.NewReceiver(s.ctx, s.Engine.Directory, 0)
 	defer receiver.Close()
@@ -43,26 +43,28 @@ func (s *Set) fetchSplitOffReplica(ctx context.Context, state *pb.ShardState) (r
 		if stored, err = s.FetchStoredReplica(ctx, member.NodeId, &pb.ShardDescriptor{Start: state.PendingSplit.Row}); err != nil {
 			continue
 		}
-		right := replicaImage{checkpoint: stored.Checkpoint}
-		if right.runs, err = s.FetchRuns(ctx, receiver, stored.Runs, member.NodeId); err == nil {
+		right := Image{Checkpoint: stored.Checkpoint}
+		if right.Runs, err = s.FetchRuns(ctx, receiver, stored.Runs, member.NodeId); err == nil {
 			return right, nil
 		}
 	}
-	return replicaImage{}, fmt.Errorf("%w: fetch the shard that was split off shard %d: %w", table.ErrIncompleteTransfer, state.Shard.Id, err)
+	return Image{}, fmt.Errorf("%w: fetch the shard that was split off shard %d: %w",
+		table.ErrIncompleteTransfer, state.Shard.Id, err)
 }
 
 // includeSplitOffReplica takes the replicas that left replaces, and returns all that are replaced
 // and all images to install. The caller holds the lifecycle lock.
-func (s *Set) includeSplitOffReplica(replaced []*Replica, left, right replicaImage) ([]*Replica, []replicaImage, error) {
-	if s.findSplitOffHolder(left.checkpoint.State) == nil {
-		return replaced, []replicaImage{left}, nil
+func (s *Set) includeSplitOffReplica(replaced []*Replica, left, right Image) ([]*Replica, []Image, error) {
+	if s.findSplitOffHolder(left.Checkpoint.State) == nil {
+		return replaced, []Image{left}, nil
 	}
 	// Each of these conditions ends once the split is confirmed.
-	refusal := fmt.Errorf("the shard that was split off shard %d cannot be installed with it", left.checkpoint.State.Shard.Id)
-	if right.checkpoint == nil {
+	refusal := fmt.Errorf("the shard that was split off shard %d cannot be installed with it",
+		left.Checkpoint.State.Shard.Id)
+	if right.Checkpoint == nil {
 		return nil, nil, refusal
 	}
-	shard := right.checkpoint.State.Shard
+	shard := right.Checkpoint.State.Shard
 	if id := (raftlog.ID{Group: shard.Id, Replica: shard.Membership.FindNode(s.NodeID).GetReplicaId()}); id.Replica == 0 || s.IsRemoved(id) || s.Engine.Catalog.HasReplica(shard.Id) || s.quarantine.checkRows(shard) != nil {
 		return nil, nil, refusal
 	}
@@ -74,5 +76,5 @@ func (s *Set) includeSplitOffReplica(replaced []*Replica, left, right replicaIma
 		}
 		replaced = append(replaced, r)
 	}
-	return replaced, []replicaImage{left, right}, nil
+	return replaced, []Image{left, right}, nil
 }

@@ -101,9 +101,6 @@ func (s *Set) CloseStorage(writesCheckpoints bool) {
 	}
 }
 
-// WaitForReplay returns once HasReplayed holds.
-func (s *Set) WaitForReplay() { <-s.replayed }
-
 // HasReplayed reports whether the replicas have replayed their logs since Open.
 func (s *Set) HasReplayed() bool {
 	select {

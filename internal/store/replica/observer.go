@@ -20,7 +20,7 @@ func (a *applier) setRegistrations(registrations registration.Registrations) {
 
 // applyObserve keeps the notifications of an earlier registration of the same column.
 func (a *applier) applyObserve(column *pb.ObservedColumn) {
-	// Rebuilt coordinators start above MaxTimestamp, so that a later removal has a later timestamp.
+	// A recovered cluster starts above MaxTimestamp, so that a later removal has a later timestamp.
 	a.state.MaxTimestamp = max(a.state.MaxTimestamp, column.RegistrationTimestamp, column.LastCallTimestamp)
 	if column.ReplacesConflicts {
 		a.setRegistrations(registration.GetRegistrations(a.state).RemoveConflicts(column))

@@ -34,8 +34,6 @@ type Replica struct {
 	state atomic.Pointer[pb.ShardState]
 	// leader is nil unless this replica leads.
 	leader atomic.Pointer[leadership]
-	// isSalvageSource keeps a membership change from destroying the last copy of the rows.
-	isSalvageSource atomic.Bool
 	// These are for HasSuccessors.
 	hasSuccessors, isCheckingSuccessors atomic.Bool
 

@@ -89,18 +89,3 @@ func finishImport(state *pb.ShardState, observedColumns []*pb.ObservedColumn) re
 func NewRestoreFailure(state *pb.ShardState, backupID string) error {
 	return pb.NewFailure(pb.Failure_INVALID, "shard %d is not restoring backup %q", state.Shard.Id, backupID)
 }
-
-// endSalvagedRestore opens a recovered copy that missed the end or the abort of a restore. No
-// step could open it later, because the recovery starts a new timeline. Package salvage rejects
-// a restore that is known to be incomplete.
-func endSalvagedRestore(state *pb.ShardState) {
-	if !IsRestoring(state) {
-		return
-	}
-	if state.Restore.Phase == pb.RestoreState_IMPORTING {
-		registrations := finishImport(state, nil)
-		state.ObservedColumns, state.ObserverRemovals = registrations.Columns, registrations.Removals
-	}
-	// The copy may lack chunks, so it does not count as a complete restore of that backup.
-	state.Restore, state.RestoreAbortTimestamp = nil, max(state.RestoreAbortTimestamp, state.Restore.Timestamp+1)
-}

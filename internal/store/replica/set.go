@@ -6,7 +6,6 @@ package replica
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"sync"
 	"sync/atomic"
 
@@ -55,6 +54,8 @@ type Set struct {
 	ctx context.Context
 	// host is nil until Open.
 	host *multiraft.Host
+	// isReplaying is set if the store is stopped, and ReplayLogs applies its entries.
+	isReplaying bool
 
 	// lifecycle is held to create, destroy, split, merge or replace a replica. It
 	// is a channel so that a replica that is being stopped can cancel its wait.
@@ -107,6 +108,22 @@ func (s *Set) ListReplicas() []*Replica {
 	return replicas
 }
 
+// DescribeReplicas returns the state and the last log position of each running replica, and whether
+// others are quarantined.
+func (s *Set) DescribeReplicas() (descriptions []*pb.ReplicaDescription, isPartialList bool, err error) {
+	// The lock keeps both halves of a split in the list.
+	err = s.WithLifecycle(s.ctx.Done(), func() error {
+		isPartialList = s.CheckQuarantine() != nil
+		for _, r := range s.ListReplicas() {
+			last := r.Group.GetLastPosition()
+			descriptions = append(descriptions,
+				&pb.ReplicaDescription{State: r.GetState(), LastTerm: last.Term, LastIndex: last.Index})
+		}
+		return nil
+	})
+	return descriptions, isPartialList, err
+}
+
 // IsRemoved implements multiraft.Owner.
 func (s *Set) IsRemoved(id raftlog.ID) bool {
 	s.mutex.RLock()
@@ -119,13 +136,6 @@ func (s *Set) GetRemoval(shardID uint64) *pb.Membership {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.tombstones[shardID].GetRemoval()
-}
-
-// CopyTombstones returns the tombstones by shard ID. The caller must not modify them.
-func (s *Set) CopyTombstones() map[uint64]*pb.Tombstone {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return maps.Clone(s.tombstones)
 }
 
 // HasHeldShard reports whether the catalog has a replica of the shard, or the tombstone of one.

@@ -47,13 +47,13 @@ func (s *Set) InstallSnapshot(id raftlog.ID, checkpoint *pb.Checkpoint, runs lsm
 	if err != nil {
 		return err
 	}
-	defer right.runs.Release()
+	defer right.Runs.Release()
 	return s.WithLifecycle(s.ctx.Done(), func() error {
 		replaced, err := s.listReplaced(id, checkpoint.State)
 		if err != nil {
 			return err
 		}
-		replaced, images, err := s.includeSplitOffReplica(replaced, replicaImage{checkpoint, runs}, right)
+		replaced, images, err := s.includeSplitOffReplica(replaced, Image{checkpoint, runs}, right)
 		if err != nil {
 			return err
 		}
@@ -61,10 +61,10 @@ func (s *Set) InstallSnapshot(id raftlog.ID, checkpoint *pb.Checkpoint, runs lsm
 	})
 }
 
-// replicaImage is a received replica whose files are durable.
-type replicaImage struct {
-	checkpoint *pb.Checkpoint
-	runs       lsm.Partitions
+// Image is a replica at one log index, whose files are durable.
+type Image struct {
+	Checkpoint *pb.Checkpoint
+	Runs       lsm.Partitions
 }
 
 // listReplaced returns the local replicas that the snapshot overlaps, or an error
@@ -108,12 +108,12 @@ func hasCommonRows(first, second *pb.ShardDescriptor) bool {
 	return bytes.Compare(first.End, second.Start) > 0 && bytes.Compare(first.Start, second.End) < 0
 }
 
-func (s *Set) replaceReplicas(replaced []*Replica, id raftlog.ID, images []replicaImage) error {
+func (s *Set) replaceReplicas(replaced []*Replica, id raftlog.ID, images []Image) error {
 	if index := slices.IndexFunc(replaced, func(r *Replica) bool { return r.ID == id }); index >= 0 {
 		s.stopReplica(replaced[index])
 		// The log may have caught up during the transfer. Resetting it would then
 		// drop entries that the replica has acknowledged.
-		if s.host.HasPosition(id, multiraft.GetAppliedPosition(images[0].checkpoint.State)) {
+		if s.host.HasPosition(id, multiraft.GetAppliedPosition(images[0].Checkpoint.State)) {
 			return s.startReplica(id.Group, false)
 		}
 	}
@@ -121,7 +121,7 @@ func (s *Set) replaceReplicas(replaced []*Replica, id raftlog.ID, images []repli
 }
 
 // storeReplacement starts the replicas of images, the first of which is id. If that replica is in replaced, it must have stopped.
-func (s *Set) storeReplacement(replaced []*Replica, id raftlog.ID, images []replicaImage) error {
+func (s *Set) storeReplacement(replaced []*Replica, id raftlog.ID, images []Image) error {
 	edit := &storage.CatalogEdit{}
 	var removedLogs []raftlog.ID
 	for _, r := range replaced {
@@ -137,7 +137,7 @@ func (s *Set) storeReplacement(replaced []*Replica, id raftlog.ID, images []repl
 		removedLogs = append(removedLogs, r.ID)
 	}
 	for _, image := range images {
-		edit.PutReplica(image.checkpoint, image.runs)
+		edit.PutReplica(image.Checkpoint, image.Runs)
 	}
 	if err := s.Engine.Catalog.Commit(edit); err != nil {
 		return err
@@ -147,7 +147,7 @@ func (s *Set) storeReplacement(replaced []*Replica, id raftlog.ID, images []repl
 	}
 	s.Events.Record(events.Snapshot, 1)
 	for _, image := range images {
-		if err := s.startReplica(image.checkpoint.State.Shard.Id, false); err != nil {
+		if err := s.startReplica(image.Checkpoint.State.Shard.Id, false); err != nil {
 			return err
 		}
 	}

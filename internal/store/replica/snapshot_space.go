@@ -18,7 +18,8 @@ func (s *Set) FreeSpaceForSnapshot(state *pb.ShardState, lackingBytes int64) {
 	}
 	_ = s.Engine.CheckError(s.WithLifecycle(s.ctx.Done(), func() error {
 		hasCaughtUp := func() bool { return s.host.HasPosition(r.ID, multiraft.GetAppliedPosition(state)) }
-		if s.FindShardReplica(state.Shard) != r || s.findMergeTarget(r) != nil || s.quarantine.hasMergeTarget(r) || r.isSalvageSource.Load() || hasCaughtUp() {
+		if s.FindShardReplica(state.Shard) != r || s.findMergeTarget(r) != nil ||
+			s.quarantine.hasMergeTarget(r) || hasCaughtUp() {
 			return nil
 		}
 		// Until it has stopped, the replica may catch up from a log, and acknowledge further entries.

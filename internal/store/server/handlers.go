@@ -139,12 +139,6 @@ var handlers = map[reflect.Type]handler{
 		response.Description, err = c.server.DescribeStore(c.GetDescribe())
 		return err
 	}},
-	reflect.TypeFor[*pb.Request_CommitLog](): {scopeStore, func(c call, _ *pb.Response) error {
-		return c.server.Replicas.CommitLog(c.GetCommitLog())
-	}},
-	reflect.TypeFor[*pb.Request_Salvage](): {scopeStore, func(c call, _ *pb.Response) error {
-		return c.server.Replicas.Salvage(c.GetSalvage())
-	}},
 }
 
 var unknownRequestHandler = handler{scopeShard, func(c call, _ *pb.Response) error {

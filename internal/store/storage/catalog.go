@@ -47,6 +47,8 @@ type CatalogEdit struct {
 	updates []raftlog.Update
 	runs    map[uint64]lsm.Partitions
 	removed []uint64
+	// fileNumbers has the run files that the new records name.
+	fileNumbers []uint64
 }
 
 type storedMessage interface {
@@ -303,13 +305,23 @@ func (e *CatalogEdit) putRecord(shardID uint64, kind RecordKind, record storedMe
 	e.updates = append(e.updates, raftlog.Update{ID: getRecordID(shardID, kind), Remove: true, Entries: []*raftpb.Entry{entry}})
 }
 
+// describeFiles returns the files of runs, which a record of the edit is to name.
+func (e *CatalogEdit) describeFiles(runs table.Runs) []table.FileDescriptor {
+	files := runs.DescribeFiles()
+	for _, file := range files {
+		e.fileNumbers = append(e.fileNumbers, file.Number)
+	}
+	return files
+}
+
 // PutRuns replaces the runs of a shard.
 func (e *CatalogEdit) PutRuns(shardID uint64, runs lsm.Partitions) *CatalogEdit {
 	if e.runs == nil {
 		e.runs = map[uint64]lsm.Partitions{}
 	}
 	e.runs[shardID] = runs
-	e.putRecord(shardID, RecordRuns, EncodeRuns(lsm.Manifest{Partitions: runs.DescribeRuns(), Files: runs.ListRuns().DescribeFiles()}))
+	manifest := lsm.Manifest{Partitions: runs.DescribeRuns(), Files: e.describeFiles(runs.ListRuns())}
+	e.putRecord(shardID, RecordRuns, EncodeRuns(manifest))
 	return e
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/base/nonce"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/storage/lsm"
 	"github.com/cutwater/cutwater/internal/storage/lsm/table"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -21,15 +22,22 @@ type RetainedFiles struct {
 func (e *Engine) RetainFiles(shardID uint64, start, end []byte) (*RetainedFiles, error) {
 	runs := e.Catalog.RetainRuns(shardID)
 	defer runs.Release()
-	retained, list := &RetainedFiles{Start: start, End: end}, &pb.RunList{}
-	for _, file := range runs.ListRuns().DescribeFiles() {
-		retained.files, list.Files = append(retained.files, e.Directory.RetainFile(file.Number)), append(list.Files, EncodeFile(file))
+	edit := &CatalogEdit{}
+	retained := &RetainedFiles{Start: start, End: end, recordID: edit.PutRetainedFiles(start, end, runs.ListRuns())}
+	for _, number := range edit.fileNumbers {
+		retained.files = append(retained.files, e.Directory.RetainFile(number))
 	}
-	retained.recordID = nonce.New() | stagedImportFlag
-	edit, state := &CatalogEdit{}, &pb.ShardState{Shard: &pb.ShardDescriptor{Start: start, End: end}}
-	edit.putRecord(retained.recordID, recordRetainedFiles, &pb.StoredReplica{Checkpoint: &pb.Checkpoint{State: state}, Runs: list})
 	// A write that fails may still survive, so the files then stay referenced.
 	return retained, e.Catalog.Commit(edit)
+}
+
+// PutRetainedFiles adds the record of RetainedFiles for the files of runs, and returns its ID.
+func (e *CatalogEdit) PutRetainedFiles(start, end []byte, runs table.Runs) (recordID uint64) {
+	state := &pb.ShardState{Shard: &pb.ShardDescriptor{Start: start, End: end}}
+	list := EncodeRuns(lsm.Manifest{Files: e.describeFiles(runs)})
+	recordID = nonce.New() | stagedImportFlag
+	e.putRecord(recordID, recordRetainedFiles, &pb.StoredReplica{Checkpoint: &pb.Checkpoint{State: state}, Runs: list})
+	return recordID
 }
 
 // ReleaseFiles removes the record before the files, so that it never names another file with the same number.

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -201,24 +200,15 @@ func TestLogWithDamageInOldSegmentIsReplacedAtNextStart(t *testing.T) {
 	})
 }
 
-// Failure: the rebuild says to start the store, which exits and says to start its running peers.
-func TestStoreWithDamagedLogNamesRemedyDuringRebuild(t *testing.T) {
+// Failure: the damaged log stops the recovery, or its store's checkpoint replaces the later commits.
+func TestRecoveryContinuesWithDamagedLog(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{})
 		store := f.StoreNodes[2]
-		nodeID := f.GetStoreID(store)
 		stopWithDamagedLogs(f, store)
-		f.RebuildStoreCount = len(f.StoreNodes) - 1
-		f.RebuildCoordinators()
-		store.Start()
-		time.Sleep(40 * time.Second)
-		require.ErrorContains(t, f.WaitForExit(store), fmt.Sprintf("cutwater declare-lost %016x", nodeID))
-
-		f.DeclareLost(store)
-		f.ConnectClients()
-		require.Equal(t, markerValue, f.GetCell(fixture.LeftRow))
-		fixture.RestartWithDisk(store, vfs.NewMem())
-		f.AddVoter(store)
+		plan := f.Recover(f.StoreNodes...)
+		require.Contains(t, fmt.Sprint(plan.Stores), "raft log is corrupted")
+		require.True(t, plan.Shards[0].HasQuorum)
 		f.TransferLeader(fixture.LeftRow, store)
 		require.Equal(t, markerValue, f.GetCell(fixture.LeftRow))
 	})

@@ -118,7 +118,7 @@ func TestRebootDuringShrinkNamesFormerList(t *testing.T) {
 	})
 }
 
-func TestCoordinatorsNameRebuildIfHalfOfThemAreEmpty(t *testing.T) {
+func TestCoordinatorsNameRecoveryIfHalfOfThemAreEmpty(t *testing.T) {
 	t.Parallel()
 	for _, size := range []int{2, 4, 6} {
 		t.Run(fmt.Sprint("size=", size), func(t *testing.T) {
@@ -131,7 +131,7 @@ func TestCoordinatorsNameRebuildIfHalfOfThemAreEmpty(t *testing.T) {
 				}
 				f.AdvanceTime(2 * fixture.ElectionDuration)
 				for _, identity := range f.Router.IdentifyCoordinators(f.Ctx) {
-					require.Contains(t, fmt.Sprint(identity.GetRecoveryWaits()), "--rebuild-from")
+					require.Contains(t, fmt.Sprint(identity.GetRecoveryWaits()), "cutwater recover")
 				}
 			})
 		})

@@ -55,27 +55,23 @@ func TestDrainWaitsForMoveThatHasNotBeenReported(t *testing.T) {
 	})
 }
 
-// Failure: the rebuilt group lists no store yet, which counts as drained; or it has lost the drain mark.
-func TestDrainContinuesAfterRebuild(t *testing.T) {
+// Failure: the command takes the new cluster for drained, or that has lost the drain mark.
+func TestDrainContinuesAfterRecovery(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{StoreCount: 1})
 		drained := f.StoreNodes[0]
-		drainedID := f.GetStoreID(drained)
 		f.GetStoreID(f.AddStore())
 		f.AdvanceTime(3 * time.Second)
-		// No store learns of the drain mark, and none reports to the rebuilt group.
-		reconnect := f.AddFilter(func(m fixture.Message) bool { return m.From == drained.Name || m.From == f.StoreNodes[1].Name })
-		drain := fixture.StartCall(func() error { return admin.New(f.Client).Drain(f.Ctx, drained.Name) })
-		f.WaitUntil("the store is draining", func() bool { return f.GetStoreState(drainedID) == "draining" })
-		f.RebuildCoordinators()
-		f.AdvanceTime(10 * time.Second)
-		require.Empty(t, drain)
+		operator := admin.New(f.Client)
+		drain := fixture.StartCall(func() error { return operator.Drain(f.Ctx, drained.Name) })
+		f.WaitUntil("the store is draining", func() bool { return f.GetStoreState(f.GetStoreID(drained)) == "draining" })
+		f.AdvanceTime(2 * time.Second)
+		f.Recover(f.StoreNodes...)
+		require.Error(t, <-drain)
 
-		reconnect()
 		f.EnableBalancer()
-		f.WaitUntil("the drain ends", func() bool { return len(drain) > 0 })
-		require.NoError(t, <-drain)
-		require.Nil(t, f.GetShard(fixture.LeftRow).Membership.FindNode(drainedID))
+		f.WaitUntil("the drain ends", func() bool { return f.GetStoreState(f.GetStoreID(drained)) == "drained" })
+		require.Nil(t, f.GetShard(fixture.LeftRow).Membership.FindNode(f.GetStoreID(drained)))
 	})
 }
 

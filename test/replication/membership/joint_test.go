@@ -163,7 +163,7 @@ func TestVoterCatchesUpBySnapshotOfJointShard(t *testing.T) {
 }
 
 // Half of the four voters survive, and are a majority of one set only.
-func TestSalvageRecoversJointShard(t *testing.T) {
+func TestRecoveryOfJointShard(t *testing.T) {
 	t.Parallel()
 	for _, lostIndex := range []int{0, 3} {
 		t.Run(fmt.Sprint("lost=", lostIndex), func(t *testing.T) {
@@ -172,7 +172,7 @@ func TestSalvageRecoversJointShard(t *testing.T) {
 				resumeTransfers := holdJointMembership(f, f.StoreNodes[0], f.AddStore())
 				f.SetCell(fixture.LeftRow, "while joint")
 				f.Workload.VerifyReplicas()
-				require.Len(t, f.LoseStores(f.StoreNodes[lostIndex], f.StoreNodes[1]), 1)
+				require.Len(t, f.LoseStores(f.StoreNodes[lostIndex], f.StoreNodes[1]).Shards, 1)
 				resumeTransfers()
 				require.Equal(t, "while joint", f.GetCell(fixture.LeftRow))
 				f.EnableBalancer()

@@ -40,7 +40,7 @@ func TestOracleIsNotThrottledAfterBackwardClockStep(t *testing.T) {
 }
 
 // Failure: both histories start at the successor of the copy's timestamp limit.
-func TestTwoRebuildsFromOneCopyStartDifferentHistories(t *testing.T) {
+func TestTwoRecoveriesFromOneCopyStartDifferentHistories(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		clock := new(fixture.ManualClock)
 		f := fixture.Start(t, clustertest.Options{StoreCount: 1, Clock: clock.GetTime})
@@ -51,11 +51,8 @@ func TestTwoRebuildsFromOneCopyStartDifferentHistories(t *testing.T) {
 		var historyStarts []uint64
 		for _, disk := range disks {
 			store.Stop()
-			f.RebuildStoreCount = 1
-			f.RebuildCoordinators()
-			store.Disk, store.Memory = disk, vfs.NewMem()
-			store.Start()
-			f.ConnectClients()
+			store.Disk = disk
+			f.Recover(store)
 			f.AllocateTimestamp()
 			historyStarts = append(historyStarts, f.Router.GetHistoryStart())
 		}

@@ -15,7 +15,7 @@ import (
 )
 
 // The survivor has acknowledged a split and the commits around it, but knows of no commit.
-func TestSalvageAppliesTheUncommittedLogOfTheSurvivor(t *testing.T) {
+func TestRecoveryAppliesTheUncommittedLogOfTheSurvivor(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{})
 		survivor := f.StoreNodes[2]
@@ -33,8 +33,7 @@ func TestSalvageAppliesTheUncommittedLogOfTheSurvivor(t *testing.T) {
 		f.SetCell(fixture.LeftRow, "after the split")
 		require.Equal(t, uint64(fixture.FirstShardID), f.GetLocalShard(survivor, fixture.RightRow).Id)
 
-		ranges := f.LoseStores(f.StoreNodes[:2]...)
-		require.Len(t, ranges, 2)
+		require.Len(t, f.LoseStores(f.StoreNodes[:2]...).Shards, 2)
 		require.Equal(t, "before the split", f.GetCell(fixture.RightRow))
 		require.Equal(t, "after the split", f.GetCell(fixture.LeftRow))
 		f.EnableBalancer()
@@ -44,7 +43,7 @@ func TestSalvageAppliesTheUncommittedLogOfTheSurvivor(t *testing.T) {
 	})
 }
 
-func TestSalvageCutsSurvivorThatMissedSplit(t *testing.T) {
+func TestRecoveryContinuesFromSurvivorThatMissedSplit(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{})
 		f.SetCell(fixture.RightRow, "old")
@@ -55,7 +54,7 @@ func TestSalvageCutsSurvivorThatMissedSplit(t *testing.T) {
 		f.SetCell(fixture.RightRow, "lost")
 		f.WaitUntil("the split is reported", func() bool { return len(f.GetStatus().Shards) == 2 })
 
-		require.Len(t, f.LoseStores(f.StoreNodes[:2]...), 2)
+		require.False(t, f.LoseStores(f.StoreNodes[:2]...).Shards[0].HasQuorum)
 		require.Equal(t, "old", f.GetCell(fixture.RightRow))
 		f.EnableBalancer()
 		f.WaitForVoters(f.StoreNodes...)
@@ -65,20 +64,22 @@ func TestSalvageCutsSurvivorThatMissedSplit(t *testing.T) {
 
 // Failure: a transaction copies a version that it read from a lost store, and commits a
 // reference to nothing, which fails every later scan of the row.
-func TestSalvagedShardRefusesTransactionThatBeganBeforeTheLoss(t *testing.T) {
+func TestRecoveredShardRefusesTransactionThatBeganBeforeTheLoss(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{})
 		f.Workload.VerifyReplicas()
-		startTimestamp := f.AllocateTimestamp()
+		formerRouter, prewrite := f.Router, fixture.NewPrewrite(fixture.LeftRow, fixture.LeftRow, f.AllocateTimestamp())
 		f.LoseStores(f.StoreNodes[:2]...)
-		fixture.RequireFailure(t, pb.Failure_TOO_OLD, f.CallRow(fixture.LeftRow, fixture.NewPrewrite(fixture.LeftRow, fixture.LeftRow, startTimestamp)))
+		_, err := formerRouter.CallRow(f.Ctx, fixture.EncodeRow(fixture.LeftRow), prewrite)
+		require.ErrorIs(t, err, client.ErrClusterReplaced)
+		fixture.RequireFailure(t, pb.Failure_TOO_OLD, f.CallRow(fixture.LeftRow, prewrite))
 		f.SetCell(fixture.LeftRow, "later")
 	})
 }
 
 // Failure: a run commits only on the lost stores, and its delayed report clears the
 // notification on the new shard, so the change is never processed.
-func TestSalvagedShardKeepsNotificationThatAnEarlierRunReports(t *testing.T) {
+func TestRecoveredShardKeepsNotificationThatAnEarlierRunReports(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{})
 		f.Workload.VerifyReplicas()
@@ -104,7 +105,7 @@ func TestSalvagedShardKeepsNotificationThatAnEarlierRunReports(t *testing.T) {
 	})
 }
 
-func TestSalvageCreatesObservedEmptyShardWhenNoReplicaIsLeft(t *testing.T) {
+func TestRecoveryCreatesObservedEmptyShardWhenNoReplicaIsLeft(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{})
 		original := f.StoreNodes[:3]
@@ -115,10 +116,11 @@ func TestSalvageCreatesObservedEmptyShardWhenNoReplicaIsLeft(t *testing.T) {
 			f.MoveReplica(fixture.LeftRow, store, f.AddStore())
 		}
 
-		ranges := f.LoseStores(original...)
-		require.Len(t, ranges, 1)
-		require.Equal(t, fixture.EncodeRow(fixture.BoundaryRow), ranges[0].Start)
-		require.Empty(t, ranges[0].SourceStore)
+		shards := f.LoseStores(original...).Shards
+		require.Len(t, shards, 2)
+		require.True(t, shards[0].HasQuorum)
+		require.Equal(t, fixture.EncodeRow(fixture.BoundaryRow), shards[1].Shard.Start)
+		require.Zero(t, shards[1].SourceShardId)
 		require.Equal(t, "kept", f.GetCell(fixture.LeftRow))
 		require.Empty(t, f.GetCell(fixture.RightRow))
 		_, err := f.Client.Update(f.Ctx, func(transaction client.ReadWriter) error {
@@ -133,28 +135,23 @@ func TestSalvageCreatesObservedEmptyShardWhenNoReplicaIsLeft(t *testing.T) {
 	})
 }
 
-// The new coordinator's clock is an hour behind, and the store has only its disk to go by.
-func TestRebuiltCoordinatorAllocatesAboveEveryCommit(t *testing.T) {
+// The last timestamp is in no commit, and the new coordinator's clock is an hour behind.
+func TestRecoveredOracleAllocatesAboveEveryEarlierTimestamp(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		clock := new(fixture.ManualClock)
 		f := fixture.Start(t, clustertest.Options{StoreCount: 1, Clock: clock.GetTime})
-		right := f.SplitShard(fixture.BoundaryRow)
+		f.SplitShard(fixture.BoundaryRow)
 		f.SetCell(fixture.RightRow, "committed")
-		last := f.AllocateTimestamp()
-		f.StoreNodes[0].Stop()
-		clock.StepTime(-time.Hour)
-		f.RebuildCoordinators()
-		allocated := fixture.StartCall(func() error {
-			timestamp, err := f.Router.AllocateTimestamp(f.Ctx)
-			if err == nil && timestamp <= last {
-				return fixture.ErrViolation
-			}
-			return err
-		})
-		f.WaitForMessages("the coordinator refuses timestamps", 5, func(m fixture.Message) bool { return m.Timestamps != nil || len(allocated) > 0 })
-		f.StoreNodes[0].Start()
-		require.NoError(t, <-allocated)
-		require.Equal(t, "committed", f.GetCell(fixture.RightRow))
-		require.Greater(t, f.SplitShard(fixture.RightRow).Id, right.Id)
+		clock.StepTime(time.Hour)
+		f.AdvanceTime(2 * time.Second)
+		for range 3 {
+			last, historyStart := f.AllocateTimestamp(), f.GetHistoryStart()
+			f.StoreNodes[0].Kill()
+			clock.StepTime(-time.Hour)
+			plan := f.Recover(f.StoreNodes...)
+			require.Greater(t, f.GetHistoryStart(), max(last, historyStart))
+			require.Equal(t, "committed", f.GetCell(fixture.RightRow))
+			require.Greater(t, f.AllocateShardID(), uint64(len(plan.Shards)))
+		}
 	})
 }

@@ -16,17 +16,15 @@ import (
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
-// Only the former coordinators knew of the commit, so the rebuild drops it.
-func TestRebuildOnCopyOfOnlyHolderStartsNewHistory(t *testing.T) {
+// Only the former coordinators knew of the commit, so the recovery drops it.
+func TestRecoveryFromCopyOfOnlyHolderStartsNewHistory(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{StoreCount: 1})
 		store := f.StoreNodes[0]
 		f.SetCell(fixture.LeftRow, "copied")
 		restoreRunningStore(f, store, vfs.NewMem())
 		lostTimestamp := f.AllocateTimestamp()
-		f.RebuildStoreCount = 1
-		f.RebuildCoordinators()
-		store.Start()
+		f.Recover(store)
 		require.Equal(t, "copied", f.GetCell(fixture.LeftRow))
 		require.Greater(t, f.GetHistoryStart(), lostTimestamp)
 	})

@@ -12,9 +12,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/recovery/salvage"
 	"github.com/cutwater/cutwater/observer"
-	"github.com/cutwater/cutwater/proto/pb"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -75,7 +73,7 @@ func TestStartThatReachesNoCoordinatorLeavesNoEvidence(t *testing.T) {
 }
 
 // Failure: the incarnations start again from zero, and stay below that of the copy.
-func TestCopyThatFollowsRebuildIsRefused(t *testing.T) {
+func TestCopyThatFollowsRecoveryIsRefused(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{StoreCount: 1})
 		store := f.StoreNodes[0]
@@ -83,9 +81,7 @@ func TestCopyThatFollowsRebuildIsRefused(t *testing.T) {
 			fixture.RestartWithDisk(store, store.Disk)
 			f.SetCell(fixture.LeftRow, "kept")
 		}
-		store.Stop()
-		f.RebuildStoreCount = 1
-		f.RebuildCoordinators()
+		f.Recover(store)
 		fixture.RestartWithDisk(store, store.Disk)
 		f.SetCell(fixture.LeftRow, "kept")
 		restoreStoppedStore(f, store, func(*vfs.MemFS) *vfs.MemFS { return vfs.NewMem() })
@@ -94,7 +90,7 @@ func TestCopyThatFollowsRebuildIsRefused(t *testing.T) {
 }
 
 // Failure: the shards stay unavailable, or the store deletes their last rows.
-func TestAcceptedLossOfLayoutChangeIsRecovered(t *testing.T) {
+func TestLossOfLayoutChangeIsRecovered(t *testing.T) {
 	t.Parallel()
 	for name, changeLayout := range map[string]func(f *fixture.Fixture, store *clustertest.Node){
 		"split": func(f *fixture.Fixture, _ *clustertest.Node) { f.SplitShard(fixture.RightRow) },
@@ -122,8 +118,7 @@ func TestAcceptedLossOfLayoutChangeIsRecovered(t *testing.T) {
 				f.AdvanceTime(time.Second)
 				store.Stop()
 				requireRefusal(f, store, oldDisk)
-				acceptLoss(f, store)
-				recoverAfterAcceptedLoss(f)
+				f.Recover(f.StoreNodes...)
 				require.Equal(t, []string{"kept", "kept"}, []string{f.GetCell(fixture.LeftRow), f.GetCell(fixture.RightRow)})
 				require.Greater(t, f.GetHistoryStart(), historyStart)
 			})
@@ -157,25 +152,6 @@ func requireSomeStoreRefused(f *fixture.Fixture) {
 	}
 }
 
-func acceptLoss(f *fixture.Fixture, store *clustertest.Node) {
-	f.T.Helper()
-	store.Stop()
-	require.NoError(f.T, store.Disk.Rename(fixture.LostWritesPath, fixture.LostWritesPath+".accepted"))
-	store.Start()
-}
-
-// recoverAfterAcceptedLoss first gives the stores the time to destroy stale replicas.
-func recoverAfterAcceptedLoss(f *fixture.Fixture) {
-	f.T.Helper()
-	f.AdvanceTime(5 * time.Second)
-	f.ConnectClients()
-	_, err := salvage.Run(f.Ctx, f.Router)
-	require.NoError(f.T, err)
-	historyStart := f.GetHistoryStart()
-	f.AdvanceTime(2 * time.Second)
-	require.Equal(f.T, historyStart, f.GetHistoryStart(), "a history that starts later fails the repair")
-}
-
 // Failure: each takes the replies of the two others for a recovery.
 func TestStoresThatAllLostWritesServeOnlyInNewHistory(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
@@ -192,21 +168,14 @@ func TestStoresThatAllLostWritesServeOnlyInNewHistory(t *testing.T) {
 			fixture.RestartWithDisk(store, disks[index])
 		}
 		requireSomeStoreRefused(f)
-		record := registerCommit(f, &pb.CommitRegistration{ShardId: fixture.FirstShardID})
-		for _, store := range f.StoreNodes {
-			if record.FindHolder(f.GetStoreID(store)) != nil {
-				acceptLoss(f, store)
-			} else {
-				store.Start()
-			}
-		}
+		f.Recover(f.StoreNodes...)
 		require.Equal(t, "kept", f.GetCell(fixture.LeftRow))
 		require.Greater(t, f.GetHistoryStart(), historyStart)
 	})
 }
 
 // Failure: the first store needs no recovery of its own, and destroys the replica that had moved.
-func TestAcceptedLossKeepsReplicaThatMovedToAnotherCopy(t *testing.T) {
+func TestRecoveryKeepsReplicaThatMovedToAnotherCopy(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{StoreCount: 1})
 		f.GetStoreID(f.AddStore())
@@ -220,16 +189,12 @@ func TestAcceptedLossKeepsReplicaThatMovedToAnotherCopy(t *testing.T) {
 			store.Stop()
 			requireRefusal(f, store, disks[index])
 		}
-		for _, store := range f.StoreNodes {
-			acceptLoss(f, store)
-			f.AdvanceTime(5 * time.Second)
-		}
-		recoverAfterAcceptedLoss(f)
+		f.Recover(f.StoreNodes...)
 		require.Equal(t, "kept", f.GetCell(fixture.RightRow))
 	})
 }
 
-func TestAcceptedLossKeepsObserverThatAnotherStoreKnows(t *testing.T) {
+func TestRecoveryKeepsObserverThatAnotherStoreKnows(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{StoreCount: 1})
 		store := f.StoreNodes[0]
@@ -241,8 +206,7 @@ func TestAcceptedLossKeepsObserverThatAnotherStoreKnows(t *testing.T) {
 		require.NoError(t, observer.Register(f.Ctx, f.Client, late))
 		store.Stop()
 		requireRefusal(f, store, oldDisk)
-		acceptLoss(f, store)
-		recoverAfterAcceptedLoss(f)
+		f.Recover(f.StoreNodes...)
 		_, err := f.Client.Update(f.Ctx, func(transaction client.ReadWriter) error {
 			transaction.Set(client.Key{Table: late.Table, Row: "row", Column: late.Column}, nil)
 			return nil
@@ -269,8 +233,7 @@ func TestCopyOfDrainedStoreKeepsReplicaThatMovedToAnotherCopy(t *testing.T) {
 		fixture.RestartWithDisk(drained, disks[0])
 		f.AdvanceTime(5 * time.Second)
 		require.NotNil(t, f.GetLocalShard(drained, fixture.LeftRow))
-		acceptLoss(f, other)
-		recoverAfterAcceptedLoss(f)
+		f.Recover(f.StoreNodes...)
 		require.Equal(t, "kept", f.GetCell(fixture.LeftRow))
 	})
 }
@@ -296,29 +259,8 @@ func TestCopyKeepsSplitOffRowsThatMovedToAnotherCopy(t *testing.T) {
 		defer cancel()
 		_, _ = f.Router.CallRow(ctx, fixture.EncodeRow(fixture.LeftRow), fixture.NewMove(fixture.FirstShardID, 0, f.GetStoreID(source)))
 		f.AdvanceTime(5 * time.Second)
-		acceptLoss(f, rightStore)
-		recoverAfterAcceptedLoss(f)
+		f.Recover(f.StoreNodes...)
 		require.Equal(t, "kept", f.GetCell(fixture.RightRow))
-	})
-}
-
-// Failure: the wait names recover-shards, which fails for the same store.
-func TestAcceptedLossReportsWaitForStoppedStore(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := fixture.Start(t, clustertest.Options{StoreCount: 1})
-		store, stopped := f.StoreNodes[0], f.AddStore()
-		f.GetStoreID(stopped)
-		f.SetCell(fixture.LeftRow, "kept")
-		stopped.Stop()
-		restoreStoppedStore(f, store, func(*vfs.MemFS) *vfs.MemFS { return vfs.NewMem() })
-		requireRefusal(f, store, store.Disk)
-		acceptLoss(f, store)
-		f.AdvanceTime(10 * time.Second)
-		waits := f.Router.IdentifyCoordinators(f.Ctx)[0].RecoveryWaits
-		require.Len(t, waits, 1)
-		require.Contains(t, waits[0].Describe(), "cutwater declare-lost")
-		f.DeclareLost(stopped)
-		require.Equal(t, "kept", f.GetCell(fixture.LeftRow))
 	})
 }
 

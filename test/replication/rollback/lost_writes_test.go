@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/proto/pb"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -93,10 +94,12 @@ func TestSoleReplicaWithLostWritesServesOnlyInNewHistory(t *testing.T) {
 					store.Start()
 					err := f.WaitForExit(store)
 					require.ErrorContains(t, err, path)
-					require.ErrorContains(t, err, "rename "+fixture.LostWritesPath)
+					require.ErrorContains(t, err, pb.RecoveryAdvice)
 				}
 				require.NoError(t, store.Disk.Rename(fixture.LostWritesPath, fixture.LostWritesPath+".accepted"))
 				store.Start()
+				require.ErrorContains(t, f.WaitForExit(store), "no longer accepts a loss")
+				f.Recover(store)
 				require.Equal(t, "kept", f.GetCell(fixture.LeftRow))
 				require.Greater(t, f.GetHistoryStart(), historyStart)
 
@@ -175,7 +178,7 @@ func TestRebootedStoreOnCopyOfItsLastRunExcusesNoLostStore(t *testing.T) {
 	t.Parallel()
 	for expected, endOutage := range map[string]func(f *fixture.Fixture){
 		"committed": func(f *fixture.Fixture) { f.StoreNodes[0].Start() },
-		"kept":      func(f *fixture.Fixture) { acceptLoss(f, f.StoreNodes[1]) },
+		"kept":      func(f *fixture.Fixture) { f.LoseStores(f.StoreNodes[0]) },
 	} {
 		t.Run(expected, func(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
@@ -238,8 +241,8 @@ func TestSoleCoordinatorWithLostWritesExits(t *testing.T) {
 		coordinator.Stop()
 		coordinator.Disk = disk
 		coordinator.Start()
-		require.ErrorContains(t, f.WaitForExit(coordinator), "--rebuild-from")
-		f.RebuildCoordinators()
+		require.ErrorContains(t, f.WaitForExit(coordinator), pb.RecoveryAdvice)
+		f.Recover(f.StoreNodes...)
 		f.SetCell(fixture.LeftRow, "value")
 	})
 }
@@ -274,23 +277,4 @@ func TestSoleReplicaDetectsLostTailAfterReboot(t *testing.T) {
 			})
 		})
 	}
-}
-
-// Rebuilt coordinators have no registry, and the restored store is the first to reach them.
-func TestRebuiltCoordinatorsRefuseRolledBackSoleVoter(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := fixture.Start(t, clustertest.Options{StoreCount: 1})
-		rolledBack := f.StoreNodes[0]
-		disk := f.CopyCurrentDisk(rolledBack)
-		f.AddVoter(f.AddStore())
-		f.AddVoter(f.AddStore())
-		f.SetCell(fixture.LeftRow, "committed")
-		for _, store := range f.StoreNodes {
-			store.Stop()
-		}
-		f.RebuildStoreCount = fixture.OmittedStoreCount
-		f.RebuildCoordinators()
-		fixture.RestartWithDisk(rolledBack, disk)
-		f.RequireRebuildWait("--rebuild-store-count")
-	})
 }

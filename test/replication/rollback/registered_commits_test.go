@@ -66,8 +66,7 @@ func TestRebootedCopyThatPredatesItsReplicaIsRefused(t *testing.T) {
 		f.AdvanceTime(5 * time.Second)
 		require.True(t, other.HasExited())
 		require.ErrorContains(t, other.WaitForExit(), "lacks writes")
-		acceptLoss(f, other)
-		recoverAfterAcceptedLoss(f)
+		f.Recover(f.StoreNodes...)
 		require.Equal(t, "kept", f.GetCell(fixture.LeftRow))
 	})
 }

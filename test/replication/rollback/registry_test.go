@@ -124,8 +124,8 @@ func TestRebootedMajorityOfStoresServesWithoutThird(t *testing.T) {
 			f.SplitShard(fixture.BoundaryRow)
 			f.MergeShards(fixture.LeftRow, fixture.RightRow)
 		},
-		"rebuilt coordinators": func(f *fixture.Fixture) {
-			f.RebuildCoordinators()
+		"recovery": func(f *fixture.Fixture) {
+			f.Recover(f.StoreNodes...)
 			f.AllocateTimestamp()
 		},
 	} {
@@ -150,7 +150,7 @@ func TestRebootedMajorityOfStoresServesWithoutThird(t *testing.T) {
 	}
 }
 
-// An accepted loss clears every record that names the store, also that of an idle shard with a leader.
+// An accepted loss of v0.5.0 has cleared every record that names the store, also that of an idle shard with a leader.
 func TestLeaderCompletesRecordThatWasCleared(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{})

@@ -1,9 +1,7 @@
 package rollback
 
 import (
-	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,42 +19,6 @@ func countRefusedStores(f *fixture.Fixture) (refusedCount int) {
 		}
 	}
 	return refusedCount
-}
-
-// Failure: the rebuilt group has no record of the former store, and admits it without a check of its name.
-func TestRebuiltCoordinatorsRefuseReplacedStore(t *testing.T) {
-	t.Parallel()
-	for _, isRebuildComplete := range []bool{true, false} {
-		t.Run(fmt.Sprintf("isRebuildComplete=%t", isRebuildComplete), func(t *testing.T) {
-			clustertest.RunInVirtualTime(t, func(t *testing.T) {
-				f := fixture.Start(t, clustertest.Options{StoreCount: 1})
-				former := f.AddStore()
-				formerID := f.GetStoreID(former)
-				f.AdvanceTime(time.Second)
-				former.Stop()
-				f.AdvanceTime(3 * time.Second)
-				replacement := f.AddStoreAs(former.Name, "")
-				f.AdvanceTime(3 * time.Second)
-				require.NotEqual(t, formerID, f.GetStoreID(replacement))
-
-				if isRebuildComplete {
-					f.RebuildStoreCount = 2
-					f.RebuildCoordinators()
-					f.AllocateTimestamp()
-				} else {
-					f.RebuildStoreCount = 3
-					f.RebuildCoordinators()
-					f.AdvanceTime(fixture.ElectionDuration)
-				}
-				former.Start()
-				f.AllocateTimestamp()
-				f.AdvanceTime(fixture.ElectionDuration)
-				require.False(t, replacement.HasExited())
-				require.True(t, former.HasExited())
-				require.ErrorContains(t, former.WaitForExit(), "is in use")
-			})
-		})
-	}
 }
 
 // Failure: each run on a copy registers an incarnation before it is refused, so no current directory counts as intact.

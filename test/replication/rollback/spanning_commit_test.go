@@ -60,7 +60,7 @@ func TestCommitIsAtomicIfCopyOfCoordinatorPrecedesThatOfStore(t *testing.T) {
 				removeRebootFilter()
 				if testCase.startsTimeline {
 					// The lost timeline allocated nothing before the store had written its limit and position.
-					require.ErrorContains(t, f.WaitForExit(coordinator), "which the coordinators have forgotten; rebuild them")
+					require.ErrorContains(t, f.WaitForExit(coordinator), "which the coordinators have forgotten; stop the cluster")
 					return
 				}
 				f.AdvanceTime(fixture.ElectionDuration)

@@ -28,16 +28,3 @@ func TestMergeStepWithoutBothShardsIsRejected(t *testing.T) {
 		require.Equal(t, "written", f.GetCell(fixture.RightRow))
 	})
 }
-
-// Failure: the shard is stored, and the store panics whenever it starts that replica.
-func TestSalvagedShardWithoutVoterIsRejected(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := fixture.Start(t, clustertest.Options{})
-		nodeID := f.GetStoreID(f.AddStore())
-		for _, member := range []*pb.Member{{NodeId: nodeID, ReplicaId: 1, IsLearner: true}, {NodeId: nodeID}} {
-			shard := &pb.ShardDescriptor{Id: 99, Start: []byte("a"), End: []byte("b"), Membership: &pb.Membership{Members: []*pb.Member{member}}}
-			_, err := f.CallStore(nodeID, &pb.Request{Body: &pb.Request_Salvage{Salvage: &pb.SalvageRequest{Shards: []*pb.ShardDescriptor{shard}}}})
-			require.ErrorContains(t, err, "exactly one voter")
-		}
-	})
-}

@@ -172,8 +172,10 @@ func TestQuarantinedReplicaJoinsNoQuorumUntilItsFilesAreRepaired(t *testing.T) {
 				require.False(t, node.HasExited())
 				f.writeRows(fixture.LeftRow, 24)
 				require.Error(t, f.ReadWithTimeout(fixture.RightRow, settleDuration))
-				_, err := f.CallStore(nodeID, &pb.Request{Body: &pb.Request_Describe{Describe: &pb.DescribeRequest{ListsReplicas: true}}})
-				require.ErrorContains(t, err, "quarantined")
+				describe := &pb.Request_Describe{Describe: &pb.DescribeRequest{ListsReplicas: true}}
+				response, err := f.CallStore(nodeID, &pb.Request{Body: describe})
+				require.NoError(t, err)
+				require.True(t, response.Description.IsPartialList)
 
 				resumeFiles()
 				time.Sleep(4 * settleDuration)

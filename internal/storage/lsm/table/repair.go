@@ -115,6 +115,22 @@ func (f *File) CheckSections(index, maxBytes int) (nextIndex int, err error) {
 	return 0, (&File{Number: f.Number, directory: f.directory, handle: f.handle}).readFileIndex()
 }
 
+// CheckSections verifies the checksums of all sections that a read of r can reach.
+func (r Runs) CheckSections() (err error) {
+	isChecked := map[*Section]bool{}
+	var buffer []byte
+	for _, run := range r {
+		first, last := run.FindSectionNumbers()
+		for index := first; index <= last && err == nil; index++ {
+			if s := &run.File.sections[index]; !isChecked[s] {
+				isChecked[s] = true
+				buffer, err = run.File.ReadSection(s, buffer)
+			}
+		}
+	}
+	return err
+}
+
 // RepairFile restores the file with number, which may be open or missing, from a copy that has indexBlock.
 // It overwrites only damaged sections and the index, so an interrupted repair adds no damage. It skips
 // a section for which fetchSection returns ErrIncompleteTransfer, and then returns an UnrepairedError.
