@@ -31,7 +31,7 @@ const (
 	saturatedLoad = 2
 	// With GetRoundInterval, a worker is relieved once it occupies over intervalOccupancy of its slots.
 	// No store counts for more than maxIntervalLoad, so stores then move, and are not shared.
-	intervalOccupancy, maxIntervalLoad = 0.25, 0.55
+	intervalOccupancy, maxIntervalLoad = 0.3, 0.55
 )
 
 // beginSlotWait sets slotWaitStart, until the last of the concurrent waits has called endWait.
@@ -49,11 +49,12 @@ func (g *gatherer) beginSlotWait() (endWait func()) {
 }
 
 // recordBatch is called as a batch releases the slot that it acquired at startTime.
-func (g *gatherer) recordBatch(startTime time.Time) {
+func (g *gatherer) recordBatch(startTime time.Time, rowCount int) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	duration := time.Since(startTime)
 	g.batchDuration = (3*cmp.Or(g.batchDuration, duration) + duration) / 4
+	g.meanBatchRows = (3*cmp.Or(g.meanBatchRows, float64(rowCount)) + float64(rowCount)) / 4
 }
 
 // hasSurge requires the mutex.
@@ -90,7 +91,8 @@ func (g *gatherer) measureDemand(now time.Time) (stores []workerclient.StoreLoad
 		rate := s.getRate(now)
 		load := max(rate/fullRate, rate/max(maxRate, totalRate/maxOccupancyLoad))
 		if g.observer.GetRoundInterval != nil {
-			load = min(rate*g.batchDuration.Seconds()/float64(slotLimit*g.maxBatchRows)/intervalOccupancy, maxIntervalLoad)
+			occupiedSlotCount := rate * g.batchDuration.Seconds() / max(g.meanBatchRows, 1)
+			load = min(occupiedSlotCount/float64(slotLimit)/intervalOccupancy, maxIntervalLoad)
 		}
 		if isSaturated {
 			load = max(load, saturatedLoad/float64(len(g.sources)))

@@ -50,6 +50,8 @@ type gatherer struct {
 	slotWaitCount int
 	// batchDuration is the moving mean of the time for which a batch holds its slot.
 	batchDuration time.Duration
+	// meanBatchRows is that of its rows.
+	meanBatchRows float64
 	// pollCount counts the requests in flight, also to stores that are no longer assigned.
 	pollCount int
 }
@@ -355,7 +357,7 @@ func (g *gatherer) startRuns(
 	if len(rows) == 0 {
 		return
 	}
-	for batch := range slices.Chunk(rows, (len(rows)-1)/g.countBatches(len(rows))+1) {
+	for _, batch := range g.divideRows(rows) {
 		if !g.acquireSlot(ctx) {
 			return
 		}
@@ -365,7 +367,7 @@ func (g *gatherer) startRuns(
 		}
 		batches.Go(func() {
 			defer g.slots.releaseSlot()
-			defer g.recordBatch(time.Now())
+			defer g.recordBatch(time.Now(), len(batch))
 			g.process(ctx, run)
 		})
 	}

@@ -81,6 +81,9 @@ type Observer struct {
 	// a queue. It returns the time between two runs for one row, or zero during a backlog. Each
 	// store's rows then stay with one worker while that has enough slots, so Observe can cache.
 	GetRoundInterval func() time.Duration
+	// GetRowWeight, if set, returns the expected work of a row as a fraction of that of a batch. A batch
+	// ends before its weights exceed 1, so a heavy row runs alone and in parallel with the others.
+	GetRowWeight func(row string) float64
 	// Observe is given rows in ascending order. Its writes commit together, unless
 	// it returns an error. It may be called again for the same change, so it must
 	// have no effects outside the transaction. A batch that fails, or is too large

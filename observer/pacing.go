@@ -55,6 +55,22 @@ func (g *gatherer) getTargetBatchRows() int {
 	return min(int(g.client.GetSchedule().GetTick()/tickTimePerRow), g.getFullBatchRows())
 }
 
+// divideRows returns batches of equal length, except where GetRowWeight ends one sooner.
+func (g *gatherer) divideRows(rows []claimedRow) (batches [][]claimedRow) {
+	maxLength := (len(rows)-1)/g.countBatches(len(rows)) + 1
+	start, batchWeight := 0, 0.0
+	for index, row := range rows {
+		var weight float64
+		if g.observer.GetRowWeight != nil {
+			weight = g.observer.GetRowWeight(row.Row)
+		}
+		if batchWeight += weight; index-start == maxLength || index > start && batchWeight > 1 {
+			batches, start, batchWeight = append(batches, rows[start:index]), index, weight
+		}
+	}
+	return append(batches, rows[start:])
+}
+
 // countBatches returns into how many batches to divide rowCount rows. Batches exceed the target
 // size if rows would otherwise wait, in the stores or for a slot.
 func (g *gatherer) countBatches(rowCount int) int {

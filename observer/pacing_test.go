@@ -1,6 +1,7 @@
 package observer
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -66,6 +67,21 @@ func TestBatchesGrowIfRowsWouldWait(t *testing.T) {
 	require.Equal(t, 3, g.countBatches(rowCount))
 	g.sources[1].remainingCount = rowCount
 	require.Equal(t, 2, g.countBatches(rowCount))
+}
+
+func TestHeavyRowHasItsOwnBatch(t *testing.T) {
+	t.Parallel()
+	g, weights := newTestGatherer(t, 1), map[string]float64{"a": 2, "e": 0.6, "f": 0.6}
+	g.maxBatchRows, g.observer.GetRowWeight = 4, func(row string) float64 { return weights[row] }
+	var rows []claimedRow
+	for _, name := range "abcdefghijkl" {
+		rows = append(rows, claimedRow{NotifiedRow: workerclient.NotifiedRow{Row: string(name)}})
+	}
+	var batches []string
+	for _, batch := range g.divideRows(rows) {
+		batches = append(batches, strings.Join(listRowNames(batch), ""))
+	}
+	require.Equal(t, []string{"a", "bcde", "fghi", "jkl"}, batches)
 }
 
 func TestRoundIntervalIsDividedAmongTheRoundsThatCoverAllRows(t *testing.T) {

@@ -43,7 +43,9 @@ The rate is the highest of the last 2 s. A queue delays every batch, and a pause
 
 A run that waits for the stores for over 4 s scales the next ones down in proportion, and a full run that is faster doubles them. The scale applies to the rows of a batch, or through `GetRunScale` to the bytes of a ranking run. A timeout is logged. It does not count toward quarantine if over half of the run was spent in queued reads. An endless loop of fast reads still does.
 
-The ranking stage has no window, since its 64 buckets bound it to 16 runs in the whole cluster.
+The ranking stage has no window, since its 64 buckets bound its runs in the whole cluster.
+
+On 96 stores at 112,000 changes a second, it made 17 runs a second of three buckets, which took 0.96 s each, and it lagged by 8 s. By the profile, about a tenth of that time was the worker's CPU. The busiest bucket gets an estimated 2 MB a second, and shared the 4 MiB of a run with three others. So buckets now share a run only while their last runs had 2 MiB together. One bucket for every run was not built: it would quadruple the messages of a small cluster.
 
 ## Reads of a retry
 

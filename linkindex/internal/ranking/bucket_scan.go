@@ -1,6 +1,7 @@
 package ranking
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,8 @@ func parseCursor(value []byte) (position, prefixSnapshot client.Timestamp) {
 // bucketScan is the part of a bucket that one run applies.
 type bucketScan struct {
 	number int
+	// peerCount counts the other buckets that share the byte limit of the run.
+	peerCount int64
 	// cursor has the start timestamp of the last cell that a run has applied, and an ID of that run.
 	cursor      client.Cell
 	queuedCount int64
@@ -52,12 +55,14 @@ type bucketReader interface {
 
 func readBuckets(ctx context.Context, snapshot *client.Snapshot, rows []string, byteLimit int64) (_ []bucketScan, repairTimestamp client.Timestamp, _ error) {
 	rows = slices.DeleteFunc(slices.Clone(rows), func(row string) bool { return !slices.Contains(bucketRows[:], row) })
-	cursors, err := snapshot.BatchGet(ctx, append(buildKeys(cursorTable, rows), repairKey))
-	if err != nil {
-		return nil, 0, err
-	}
+	var cursors []client.Cell
+	var reads errgroup.Group
+	reads.Go(func() (err error) {
+		cursors, err = snapshot.BatchGet(ctx, append(buildKeys(cursorTable, rows), repairKey))
+		return err
+	})
 	counters, err := snapshot.BatchSum(ctx, buildKeys(updateTable, rows))
-	if err != nil {
+	if err = cmp.Or(reads.Wait(), err); err != nil {
 		return nil, 0, err
 	}
 	var remainingBytes atomic.Int64
@@ -66,6 +71,7 @@ func readBuckets(ctx context.Context, snapshot *client.Snapshot, rows []string, 
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range buckets {
 		buckets[index] = bucketScan{number: slices.Index(bucketRows[:], rows[index]), cursor: cursors[index], queuedCount: counters[index].GetValue(0)}
+		buckets[index].peerCount = int64(len(rows) - 1)
 		group.Go(func() error { return buckets[index].readCells(ctx, snapshot, &remainingBytes) })
 	}
 	return buckets, cursors[len(rows)].Timestamp, group.Wait()
@@ -144,7 +150,7 @@ func findFirstWrittenRow(ctx context.Context, reader bucketReader, rows client.R
 func (b *bucketScan) scanCells(ctx context.Context, reader client.Reader, rows client.Range, remainingBytes *atomic.Int64) (cells []client.Cell, _ error) {
 	for byteCount := int64(maxUpdateCellBytes); ; rows.Start = cells[len(cells)-1].Row + "\x00" {
 		meanCellBytes := 1 + byteCount/int64(len(cells)+1)
-		rows.Limit = 2 + int(max(remainingBytes.Load(), 0)/maxRunBuckets/meanCellBytes)
+		rows.Limit = 2 + int(max(remainingBytes.Load(), 0)/(b.peerCount+1)/meanCellBytes)
 		expectedCount := len(cells) + rows.Limit
 		for cell, err := range reader.Scan(ctx, rows) {
 			if err != nil {

@@ -1,6 +1,7 @@
 package ranking
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -15,6 +16,9 @@ const (
 	// Above targetRunBytes, a run's duration adds to the lag. The interval is then shorter for boundDuration.
 	targetRunBytes = maxRunBytes / 4
 	boundDuration  = 3 * time.Second
+	// Buckets share a run while their last runs had sharedRunBytes together. The runs of a bucket are serial,
+	// so a busy one keeps up only if it has the time and the maxRunBytes of a run to itself.
+	sharedRunBytes = maxRunBytes / 2
 )
 
 // pacer has what recent runs imply for the interval between two.
@@ -24,6 +28,29 @@ type pacer struct {
 	// bound is the time in which the busiest buckets get targetRunBytes, or zero if they have a backlog.
 	bound    time.Duration
 	boundEnd time.Time
+	// bucketBytes has the size of the updates of each bucket's last run.
+	bucketBytes [bucketCount]int
+}
+
+func (p *pacer) recordBucket(b bucketScan) {
+	byteCount := 0
+	for _, cell := range b.cells {
+		byteCount += len(cell.Value)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.bucketBytes[b.number] = byteCount
+}
+
+// getBucketWeight is observer.Observer.GetRowWeight.
+func (p *pacer) getBucketWeight(row string) float64 {
+	bucket, exists := slices.BinarySearch(bucketRows[:], row)
+	if !exists {
+		return 0
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return float64(p.bucketBytes[bucket]) / sharedRunBytes
 }
 
 // recordRun takes the size of a run's updates, and the age of the oldest.

@@ -61,7 +61,8 @@ func getBucketRange(bucketRow string) client.Range {
 func (v *Views) Observer() observer.Observer {
 	return observer.Observer{
 		Name: ObserverName, Table: updateTable, Column: notifiedColumn, Weak: true, Upstream: []observer.Observer{schema.NewObserver(nil)},
-		MaxBatchRows: maxRunBuckets, GetRoundInterval: v.getRoundInterval, Observe: v.applyBuckets,
+		MaxBatchRows: maxRunBuckets, GetRoundInterval: v.getRoundInterval, GetRowWeight: v.pacer.getBucketWeight,
+		Observe: v.applyBuckets,
 	}
 }
 
@@ -129,6 +130,7 @@ func (v *Views) ApplyUpdates(ctx context.Context, transaction client.ReadWriter,
 		if len(b.cells) > 0 {
 			oldest = min(oldest, b.cells[0].Timestamp)
 		}
+		v.pacer.recordBucket(b)
 		changes.caches[b.number].version.cursor = b.deleteCells(transaction)
 		if v.caches[b.number].Store(changes.caches[b.number]); b.isTruncated {
 			processedThrough[b.cursor.Row] = parseQueuePosition(b.nextRow)
