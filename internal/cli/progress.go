@@ -63,6 +63,8 @@ func (c *connection) showOwnJob(ctx context.Context, getProgress func() schedule
 		defer cancel()
 		_ = c.gateway.ReportJob(ctx, reportID, progress)
 	}
+	// A rate needs two samples of the same phase, which the first report should have.
+	stopSamples := runPeriodically(time.Second, func() { estimate() })
 	stopReports := runPeriodically(scheduler.ReportInterval, func() {
 		sendReport(estimate())
 		hasReported = true
@@ -70,6 +72,7 @@ func (c *connection) showOwnJob(ctx context.Context, getProgress func() schedule
 	stopOutput := c.stderr.showProgress(func() string { return formatJobProgress(estimate()) })
 	return func() {
 		stopOutput()
+		stopSamples()
 		if stopReports(); hasReported {
 			sendReport(scheduler.Progress{})
 		}
