@@ -45,6 +45,8 @@ type model struct {
 	extraExternalPermille int64
 	isSingleDomain        bool
 	hasFixedLinks         bool
+	// burstLength, unless zero, puts that many consecutive pages into hotSiteCount sites, after as many others.
+	burstLength int64
 }
 
 func newModel(seed uint64, visits schedule) *model {
@@ -56,6 +58,10 @@ func (m *model) getChange(index int64) crawl.Change {
 	source := m.population.getAddress(m.seed, current.page)
 	if m.isSingleDomain {
 		source = address{index: current.page}
+	} else if m.isInBurst(current.page) {
+		source.domain = ((current.page/m.burstLength-1)*hotSiteCount + current.page%hotSiteCount) % firstEpochDomainCount
+		// No page of the base has an index as high as this.
+		source.index = m.population.epochs[0].pageEnd + current.page
 	}
 	linkVersion := current
 	if m.hasFixedLinks {
@@ -68,6 +74,8 @@ func (m *model) getChange(index int64) crawl.Change {
 	}
 	return change
 }
+
+func (m *model) isInBurst(page int64) bool { return m.burstLength > 0 && page >= m.burstLength }
 
 func (m *model) getSchedule() schedule {
 	return m.schedule
@@ -150,7 +158,7 @@ func (b *pageBuilder) buildLinks(index int64) []crawl.Link {
 			known, knownEdit = b.getEpoch(b.visit.page, max(0, 2*edit-editPhase)), edit
 		}
 		domainSize := known.getSize(bucket)
-		if b.isSingleDomain {
+		if b.isSingleDomain || b.isInBurst(b.visit.page) {
 			domainSize = known.pageEnd
 		}
 		internalCount := max(knownPageFactor*domainSize, 2*(bodySize+maxExtraLinks+b.site.templateSize))

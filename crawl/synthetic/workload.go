@@ -18,6 +18,8 @@ const (
 	hotPageCount = 16
 	// largePageLinkCount is the number of links that large-pages adds to each page.
 	largePageLinkCount = 2000
+	// hotSiteCount is the number of sites that moving-ranges crawls at a time.
+	hotSiteCount = 2
 )
 
 // Workload is a named mix of changes.
@@ -69,6 +71,12 @@ var workloads = []Workload{
 	{"hot-pages", "re-crawls of 16 base pages in turn", true, func(seed uint64, baseCount int64) stream {
 		return newModel(seed, sweepSchedule{baseCount: baseCount, sweptCount: min(baseCount, hotPageCount)})
 	}},
+	{"moving-ranges", "new pages of two giant sites, which change after as many pages as the base has", true,
+		func(seed uint64, baseCount int64) stream {
+			result := newModel(seed, newRoundSchedule([]pageClass{{rates: []int64{1}}}))
+			result.burstLength = baseCount
+			return result
+		}},
 	{"giant-cluster", "all pages in one cluster; adds a page and deletes the canonical one in turn", true, func(seed uint64, baseCount int64) stream {
 		return clusterStream{newModel(seed, queueSchedule{baseCount: baseCount})}
 	}},

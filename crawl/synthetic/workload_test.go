@@ -54,6 +54,12 @@ func TestWorkloads(t *testing.T) {
 			}
 			require.Equal(t, []int{16, changeCount - baseCount}, []int{recrawledCount, r.recrawlCount})
 		},
+		"moving-ranges": func(t *testing.T, r *replay, s summary) {
+			const siteCount = 2 * (changeCount/baseCount - 1)
+			require.Equal(t, changeCount, r.newCount)
+			require.GreaterOrEqual(t, s.domainSizes[siteCount-1], baseCount/2)
+			require.Less(t, s.domainSizes[siteCount], baseCount/8)
+		},
 		"giant-cluster": func(t *testing.T, _ *replay, s summary) {
 			require.Equal(t, []int{baseCount}, s.clusterSizes)
 		},
