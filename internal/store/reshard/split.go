@@ -3,6 +3,7 @@ package reshard
 import (
 	"bytes"
 	"context"
+	"io"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/network/routing"
@@ -11,16 +12,47 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// flushReplicas flushes the shard on every replica, since a split or a merge does that
-// with the shard stopped. The other replicas take about as long as this one.
-func (r *Resharder) flushReplicas(l *leader.Leader) error {
-	if l.Replica.Storage.Tree.GetStatus().ActiveBytes <= storage.SmallMemtableBytes {
-		return nil
+const (
+	// Under load, each pass of flushReplicas leaves what was written during it to the next, shorter one.
+	maxFlushPassCount = 3
+	// splitFlushTimeout ends the passes well before the timeout of the coordinator's request.
+	splitFlushTimeout = 5 * time.Second
+)
+
+// flushReplicas flushes the shard on every replica, since a split or a merge does that with the
+// shard stopped. After timeout it starts no further pass, and waits for no other replica.
+func (r *Resharder) flushReplicas(l *leader.Leader, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(l.Context, timeout)
+	defer cancel()
+	shard := l.Replica.Storage
+	for range maxFlushPassCount {
+		if shard.Tree.GetStatus().ActiveBytes <= storage.SmallMemtableBytes || ctx.Err() != nil {
+			break
+		}
+		if err := l.ProposeMaintenance(&pb.MaintenanceCommand{StartsCheckpoint: true, ShipsFlush: true}); err != nil {
+			return err
+		}
+		if err := shard.StoreQueuedCheckpoints(l.Replica.GetState().AppliedIndex); err != nil {
+			return r.Engine.CheckError(err)
+		}
+		r.waitForStoredIndex(ctx, shard.GetStoredState())
 	}
-	if err := l.ProposeMaintenance(&pb.MaintenanceCommand{StartsCheckpoint: true}); err != nil {
-		return err
+	return nil
+}
+
+// waitForStoredIndex returns once each other replica has stored state, or has failed to respond.
+func (r *Resharder) waitForStoredIndex(ctx context.Context, state *pb.ShardState) {
+	for _, member := range state.Shard.Membership.Members {
+		if member.NodeId == r.NodeID {
+			continue
+		}
+		_ = r.Replicas.Peers.WatchManifest(ctx, member.NodeId, state.Shard, func(manifest *pb.ShardManifest) error {
+			if manifest.AppliedIndex >= state.AppliedIndex {
+				return io.EOF
+			}
+			return nil
+		})
 	}
-	return r.Engine.CheckError(l.Replica.Storage.StoreQueuedCheckpoints(l.Replica.GetState().AppliedIndex))
 }
 
 // SplitShard makes row the start of a shard.
@@ -47,7 +79,7 @@ func (r *Resharder) runSplit(l *leader.Leader, row []byte, isPinned bool) error 
 			return pb.ErrWrongStore
 		}
 		command.RightShardId = allocated.ShardId
-		if err := r.flushReplicas(l); err != nil {
+		if err := r.flushReplicas(l, splitFlushTimeout); err != nil {
 			return err
 		}
 	}
