@@ -117,7 +117,8 @@ func (l InitialLoad) DeriveViews(ctx context.Context, cursor LoadCursor) (next *
 
 // forecastPageReadCount is for the changes of a page that together write as many rows as its first
 // version. Each reads the source version and the indexed one, and the bases of their patches.
-const forecastPageReadCount = 8
+// The other half stands for their conditional writes.
+const forecastPageReadCount = 16
 
 // ForecastPages adds the rows that versions and their views would have to forecast. It omits the
 // versions after those that would fill a transaction.

@@ -104,6 +104,8 @@ type StoreStatus struct {
 	StallCause string `json:"stall_cause,omitempty"`
 	// Disk is nil until the coordinators' leader has received a heartbeat from the store.
 	Disk *DiskStatus `json:"disk,omitempty"`
+	// CPU is nil unless the store runs and measures it.
+	CPU *CPUStatus `json:"cpu,omitempty"`
 	// Events counts conflicts, resolved locks, splits and so on since the store started.
 	Events map[string]uint64 `json:"events,omitempty"`
 	// UptimeMilliseconds is the store's age at its last heartbeat, which had Events.
@@ -267,6 +269,7 @@ func newStatus(cluster *pb.ClusterStatus) *Status {
 		record := store.Store
 		status.Stores[index] = StoreStatus{
 			ID: formatNodeID(record.NodeId), Name: record.Name, Address: record.Address, FailureDomain: record.FailureDomain, Disk: convertDisk(store.Disk),
+			CPU:   convertCPU(store),
 			State: store.State, SlowCause: store.SlowCause, StallCause: store.DescribeStall(), Events: store.Events, UptimeMilliseconds: store.UptimeMs, Usage: newProcessUsage(store.Usage),
 		}
 		stores[record.NodeId] = &status.Stores[index]

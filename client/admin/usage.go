@@ -35,6 +35,29 @@ func newProcessUsage(usage *pb.ProcessUsage) ProcessUsage {
 	}
 }
 
+// CPUStatus compares the load of a store with its capacity.
+type CPUStatus struct {
+	// UsedCores and AvailableCores are means over about a second. The latter includes the former.
+	UsedCores      float64 `json:"used_cores"`
+	AvailableCores float64 `json:"available_cores"`
+	// Capacity is relative to the mean store. It and the loads are not updated while shards move.
+	Capacity float64 `json:"capacity"`
+	// Load is the rows per second of the store's shards, of which a follower's count for a quarter.
+	// PlannedLoad is its value in a perfect balance.
+	Load        float64 `json:"load"`
+	PlannedLoad float64 `json:"planned_load"`
+}
+
+func convertCPU(store *pb.StoreStatus) *CPUStatus {
+	if store.Cpu == nil {
+		return nil
+	}
+	return &CPUStatus{
+		UsedCores: store.Cpu.UsedCores, AvailableCores: store.Cpu.AvailableCores,
+		Capacity: store.Load.GetCapacity(), Load: store.Load.GetCost(), PlannedLoad: store.Load.GetPlannedCost(),
+	}
+}
+
 // WorkerStatus describes a worker's part in one observer.
 type WorkerStatus struct {
 	Name     string `json:"name"`

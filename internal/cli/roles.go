@@ -16,6 +16,7 @@ import (
 	"github.com/cutwater/cutwater/internal/network/security"
 	"github.com/cutwater/cutwater/internal/network/tunnel"
 	"github.com/cutwater/cutwater/internal/node"
+	"github.com/cutwater/cutwater/internal/process/cpumeter"
 	"github.com/cutwater/cutwater/internal/process/singlecore"
 	"github.com/cutwater/cutwater/internal/process/timeslice"
 	"github.com/cutwater/cutwater/internal/storage/emulateddisk"
@@ -104,7 +105,7 @@ func newStoreCommand() *cobra.Command {
 		if err := completeNodeConfig(ctx, &config.Node, options); err != nil {
 			return err
 		}
-		config.Coordinators = options.coordinators
+		config.Coordinators, config.CPUMeter = options.coordinators, cpumeter.New()
 		return store.Run(ctx, config)
 	})
 	addStatefulNodeFlags(command, &config.Node)

@@ -49,7 +49,7 @@ type Config struct {
 	// rebuilt elsewhere. The default is 5 minutes.
 	DeadStoreTimeout time.Duration
 	// SplitLoad is the rows per second at which a shard splits, even if the load is
-	// already spread over all stores. The default is 300,000.
+	// already spread over all stores. The default is 400,000.
 	SplitLoad float64
 	// MergeDelay is how long a surplus of shards lasts before they are merged. The default
 	// is 30 seconds, so that a brief surplus causes no merge that a split must undo.
@@ -86,7 +86,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	config.ReplicaCount = cmp.Or(config.ReplicaCount, 3)
-	config.SplitLoad, config.MergeDelay = cmp.Or(config.SplitLoad, 300_000), cmp.Or(config.MergeDelay, 30*time.Second)
+	config.SplitLoad, config.MergeDelay = cmp.Or(config.SplitLoad, 400_000), cmp.Or(config.MergeDelay, 30*time.Second)
 	config.Retention = cmp.Or(config.Retention, 10*time.Minute)
 	config.DeadStoreTimeout = cmp.Or(config.DeadStoreTimeout, 5*time.Minute)
 	// The log is replayed at every start. This is two seconds of the registrations of 1,000 busy stores.

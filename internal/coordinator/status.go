@@ -67,6 +67,7 @@ func (c *coordinator) buildStatus(l *leader) *pb.ClusterStatus {
 		status.Events, status.UptimeMs, status.Disk, status.Usage = last.Events, last.UptimeMilliseconds, last.Disk, last.Usage
 		status.SlowCause, status.IsCatchingUp = l.balancer.GetSlowCause(store.NodeId), last.Health.IsCatchingUp
 		if status.IsRunning() {
+			status.Cpu, status.Load = last.CPU, l.balancer.GetStoreLoad(store.NodeId)
 			status.StallCause, status.LaggingShardIds = last.StallCause, l.stores.ListLaggingShards(store.NodeId)
 		}
 		cluster.Stores = append(cluster.Stores, status)

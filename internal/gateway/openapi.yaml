@@ -2555,6 +2555,16 @@ components:
         leader_count: {$ref: "#/components/schemas/Count"}
         stall_cause: {type: string, description: Why the store runs but has replicas that cannot commit. Absent unless it is stalled.}
         slow_cause: {type: string, description: Why the store gives up its leaders. Absent unless it is much slower than the others.}
+        cpu:
+          type: object
+          description: Absent unless the store runs. The last three fields are not updated while shards move.
+          required: [used_cores, available_cores, capacity, load, planned_load]
+          properties:
+            used_cores: {type: number, description: The mean over about a second.}
+            available_cores: {type: number, description: "The used cores, and the idle ones that it could use too."}
+            capacity: {type: number, description: The load that it can bear relative to the mean store.}
+            load: {type: number, description: The rows per second of its shards. A follower's count for a quarter.}
+            planned_load: {type: number, description: The load in a perfect balance.}
         disk:
           type: object
           description: Absent until the coordinators' leader has heard from the store.

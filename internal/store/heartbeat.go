@@ -142,6 +142,7 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		LastTimestamp:    h.router.GetLastTimestamp(),
 		RecoveryWaits:    h.node.ListRecoveryWaits(),
 		Usage:            rpc.ReadUsage(),
+		Cpu:              h.config.CPUMeter.GetUsage(),
 		Disk:             h.admission.GetDiskStatus(),
 		Barriers:         barriers,
 		FormerSlowCause:  h.slow.getFormerCause(h.coordinatorTerm),

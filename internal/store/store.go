@@ -21,6 +21,7 @@ import (
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/network/routing"
 	"github.com/cutwater/cutwater/internal/node"
+	"github.com/cutwater/cutwater/internal/process/cpumeter"
 	"github.com/cutwater/cutwater/internal/storage/diskspace"
 	"github.com/cutwater/cutwater/internal/store/admission"
 	"github.com/cutwater/cutwater/internal/store/commit"
@@ -50,6 +51,8 @@ type Config struct {
 	// MaxBacklog is the number of notified rows at which a shard spills an observer's
 	// notifications, or refuses writes if the observer throttles them. The default is 20,000.
 	MaxBacklog int
+	// CPUMeter lets placement follow the store's capacity. It is nil for stores that share a process.
+	CPUMeter *cpumeter.Meter
 }
 
 // store is a running store node.

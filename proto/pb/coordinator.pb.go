@@ -1546,6 +1546,7 @@ type HeartbeatRequest struct {
 	IsCatchingUp bool `protobuf:"varint,71,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	// The store's age when it read events, so that rates need no other clock.
 	UptimeMs int64         `protobuf:"varint,15,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	Cpu      *CpuUsage     `protobuf:"bytes,900,opt,name=cpu,proto3" json:"cpu,omitempty"`
 	Usage    *ProcessUsage `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
 	// As in NodeIdentity.
 	Generation uint64 `protobuf:"varint,40,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -1711,6 +1712,13 @@ func (x *HeartbeatRequest) GetUptimeMs() int64 {
 		return x.UptimeMs
 	}
 	return 0
+}
+
+func (x *HeartbeatRequest) GetCpu() *CpuUsage {
+	if x != nil {
+		return x.Cpu
+	}
+	return nil
 }
 
 func (x *HeartbeatRequest) GetUsage() *ProcessUsage {
@@ -3257,6 +3265,8 @@ type StoreStatus struct {
 	Events    map[string]uint64 `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Disk      *DiskStatus       `protobuf:"bytes,33,opt,name=disk,proto3" json:"disk,omitempty"`
 	UptimeMs  int64             `protobuf:"varint,15,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	Cpu       *CpuUsage         `protobuf:"bytes,900,opt,name=cpu,proto3" json:"cpu,omitempty"`
+	Load      *PlacementLoad    `protobuf:"bytes,901,opt,name=load,proto3" json:"load,omitempty"`
 	Usage     *ProcessUsage     `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
 	// As in HeartbeatRequest.
 	IsCatchingUp bool `protobuf:"varint,400,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
@@ -3338,6 +3348,20 @@ func (x *StoreStatus) GetUptimeMs() int64 {
 		return x.UptimeMs
 	}
 	return 0
+}
+
+func (x *StoreStatus) GetCpu() *CpuUsage {
+	if x != nil {
+		return x.Cpu
+	}
+	return nil
+}
+
+func (x *StoreStatus) GetLoad() *PlacementLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
 }
 
 func (x *StoreStatus) GetUsage() *ProcessUsage {
@@ -4312,6 +4336,121 @@ func (x *StoreOutages) GetDurationsMs() map[uint64]int64 {
 	return nil
 }
 
+// CpuUsage has the means of a process over about the last second.
+type CpuUsage struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	UsedCores float64                `protobuf:"fixed64,1,opt,name=used_cores,json=usedCores,proto3" json:"used_cores,omitempty"`
+	// The used cores, and the idle ones that the process could have used too.
+	AvailableCores float64 `protobuf:"fixed64,2,opt,name=available_cores,json=availableCores,proto3" json:"available_cores,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CpuUsage) Reset() {
+	*x = CpuUsage{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CpuUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CpuUsage) ProtoMessage() {}
+
+func (x *CpuUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CpuUsage.ProtoReflect.Descriptor instead.
+func (*CpuUsage) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *CpuUsage) GetUsedCores() float64 {
+	if x != nil {
+		return x.UsedCores
+	}
+	return 0
+}
+
+func (x *CpuUsage) GetAvailableCores() float64 {
+	if x != nil {
+		return x.AvailableCores
+	}
+	return 0
+}
+
+// PlacementLoad is placement.StoreLoad.
+type PlacementLoad struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Capacity      float64                `protobuf:"fixed64,1,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Cost          float64                `protobuf:"fixed64,2,opt,name=cost,proto3" json:"cost,omitempty"`
+	PlannedCost   float64                `protobuf:"fixed64,3,opt,name=planned_cost,json=plannedCost,proto3" json:"planned_cost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlacementLoad) Reset() {
+	*x = PlacementLoad{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlacementLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlacementLoad) ProtoMessage() {}
+
+func (x *PlacementLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlacementLoad.ProtoReflect.Descriptor instead.
+func (*PlacementLoad) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *PlacementLoad) GetCapacity() float64 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
+func (x *PlacementLoad) GetCost() float64 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
+func (x *PlacementLoad) GetPlannedCost() float64 {
+	if x != nil {
+		return x.PlannedCost
+	}
+	return 0
+}
+
 // Sample is a timestamp that had been allocated at elapsed_ns.
 type CollectorState_Sample struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4324,7 +4463,7 @@ type CollectorState_Sample struct {
 
 func (x *CollectorState_Sample) Reset() {
 	*x = CollectorState_Sample{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[57]
+	mi := &file_cutwater_coordinator_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4336,7 +4475,7 @@ func (x *CollectorState_Sample) String() string {
 func (*CollectorState_Sample) ProtoMessage() {}
 
 func (x *CollectorState_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[57]
+	mi := &file_cutwater_coordinator_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4390,7 +4529,7 @@ type CollectorState_Feed struct {
 
 func (x *CollectorState_Feed) Reset() {
 	*x = CollectorState_Feed{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[58]
+	mi := &file_cutwater_coordinator_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4402,7 +4541,7 @@ func (x *CollectorState_Feed) String() string {
 func (*CollectorState_Feed) ProtoMessage() {}
 
 func (x *CollectorState_Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[58]
+	mi := &file_cutwater_coordinator_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4616,7 +4755,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x14deletion_spare_bytes\x18\x03 \x01(\x03R\x12deletionSpareBytes\x12!\n" +
 	"\fleader_count\x18\x04 \x01(\x03R\vleaderCount\x12#\n" +
 	"\rbacklog_bytes\x18\x05 \x01(\x03R\fbacklogBytes\x120\n" +
-	"\x14is_indexing_rejected\x18\x06 \x01(\bR\x12isIndexingRejected\"\xf5\x0e\n" +
+	"\x14is_indexing_rejected\x18\x06 \x01(\bR\x12isIndexingRejected\"\x9c\x0f\n" +
 	"\x10HeartbeatRequest\x12Q\n" +
 	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
 	"\n" +
@@ -4634,7 +4773,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x12mean_loop_delay_us\x18\xe3\x04 \x01(\x03R\x0fmeanLoopDelayUs\x12X\n" +
 	"\x10append_delays_us\x18F \x03(\v2..cutwater.HeartbeatRequest.AppendDelaysUsEntryR\x0eappendDelaysUs\x12$\n" +
 	"\x0eis_catching_up\x18G \x01(\bR\fisCatchingUp\x12\x1b\n" +
-	"\tuptime_ms\x18\x0f \x01(\x03R\buptimeMs\x12,\n" +
+	"\tuptime_ms\x18\x0f \x01(\x03R\buptimeMs\x12%\n" +
+	"\x03cpu\x18\x84\a \x01(\v2\x12.cutwater.CpuUsageR\x03cpu\x12,\n" +
 	"\x05usage\x18\x14 \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x12\x1e\n" +
 	"\n" +
 	"generation\x18( \x01(\x04R\n" +
@@ -4805,7 +4945,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\vstall_cause\x18\xaa\x01 \x01(\tR\n" +
 	"stallCause\x12&\n" +
 	"\x0efailure_domain\x18\x90\x03 \x01(\tR\rfailureDomain\x12\"\n" +
-	"\fdisk_warning\x18\xc8\x06 \x01(\tR\vdiskWarning\"\xd0\x03\n" +
+	"\fdisk_warning\x18\xc8\x06 \x01(\tR\vdiskWarning\"\xa5\x04\n" +
 	"\vStoreStatus\x12+\n" +
 	"\x05store\x18\x01 \x01(\v2\x15.cutwater.StoreRecordR\x05store\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1d\n" +
@@ -4813,7 +4953,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"slow_cause\x18F \x01(\tR\tslowCause\x129\n" +
 	"\x06events\x18\x03 \x03(\v2!.cutwater.StoreStatus.EventsEntryR\x06events\x12(\n" +
 	"\x04disk\x18! \x01(\v2\x14.cutwater.DiskStatusR\x04disk\x12\x1b\n" +
-	"\tuptime_ms\x18\x0f \x01(\x03R\buptimeMs\x12,\n" +
+	"\tuptime_ms\x18\x0f \x01(\x03R\buptimeMs\x12%\n" +
+	"\x03cpu\x18\x84\a \x01(\v2\x12.cutwater.CpuUsageR\x03cpu\x12,\n" +
+	"\x04load\x18\x85\a \x01(\v2\x17.cutwater.PlacementLoadR\x04load\x12,\n" +
 	"\x05usage\x18\n" +
 	" \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x12%\n" +
 	"\x0eis_catching_up\x18\x90\x03 \x01(\bR\fisCatchingUp\x12 \n" +
@@ -4933,7 +5075,15 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\fdurations_ms\x18\x01 \x03(\v2'.cutwater.StoreOutages.DurationsMsEntryR\vdurationsMs\x1a>\n" +
 	"\x10DurationsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x012\xda\r\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"R\n" +
+	"\bCpuUsage\x12\x1d\n" +
+	"\n" +
+	"used_cores\x18\x01 \x01(\x01R\tusedCores\x12'\n" +
+	"\x0favailable_cores\x18\x02 \x01(\x01R\x0eavailableCores\"b\n" +
+	"\rPlacementLoad\x12\x1a\n" +
+	"\bcapacity\x18\x01 \x01(\x01R\bcapacity\x12\x12\n" +
+	"\x04cost\x18\x02 \x01(\x01R\x04cost\x12!\n" +
+	"\fplanned_cost\x18\x03 \x01(\x01R\vplannedCost2\xda\r\n" +
 	"\vCoordinator\x127\n" +
 	"\bIdentify\x12\x0f.cutwater.Empty\x1a\x1a.cutwater.IdentifyResponse\x12Q\n" +
 	"\x12AllocateTimestamps\x12\x1a.cutwater.TimestampRequest\x1a\x1b.cutwater.TimestampResponse(\x010\x01\x12M\n" +
@@ -4976,7 +5126,7 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_cutwater_coordinator_proto_goTypes = []any{
 	(DiskStatus_Level)(0),                 // 0: cutwater.DiskStatus.Level
 	(*Empty)(nil),                         // 1: cutwater.Empty
@@ -5025,208 +5175,213 @@ var file_cutwater_coordinator_proto_goTypes = []any{
 	(*ForecastStatus)(nil),                // 44: cutwater.ForecastStatus
 	(*ShardIdList)(nil),                   // 45: cutwater.ShardIdList
 	(*StoreOutages)(nil),                  // 46: cutwater.StoreOutages
-	nil,                                   // 47: cutwater.IdentifyResponse.PollRoundTripsMsEntry
-	nil,                                   // 48: cutwater.HistoryCutoff.TimestampLimitsEntry
-	nil,                                   // 49: cutwater.HistoryCutoff.JoinsEntry
-	nil,                                   // 50: cutwater.HeartbeatRequest.EventsEntry
-	nil,                                   // 51: cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	nil,                                   // 52: cutwater.HeartbeatRequest.ShardWatermarksEntry
-	nil,                                   // 53: cutwater.HeartbeatRequest.MaxShardLagsMsEntry
-	nil,                                   // 54: cutwater.HeartbeatRequest.LaggingVotersEntry
-	nil,                                   // 55: cutwater.PeerIncarnations.IncarnationsEntry
-	nil,                                   // 56: cutwater.StoreStatus.EventsEntry
-	nil,                                   // 57: cutwater.CoordinatorState.ShardCommitsEntry
-	(*CollectorState_Sample)(nil),         // 58: cutwater.CollectorState.Sample
-	(*CollectorState_Feed)(nil),           // 59: cutwater.CollectorState.Feed
-	nil,                                   // 60: cutwater.StoreOutages.DurationsMsEntry
-	(*Build)(nil),                         // 61: cutwater.Build
-	(*CoordinatorGroup)(nil),              // 62: cutwater.CoordinatorGroup
-	(*CoordinatorPosition)(nil),           // 63: cutwater.CoordinatorPosition
-	(*ShardLocation)(nil),                 // 64: cutwater.ShardLocation
-	(*History)(nil),                       // 65: cutwater.History
-	(*ShardDescriptor)(nil),               // 66: cutwater.ShardDescriptor
-	(*Membership)(nil),                    // 67: cutwater.Membership
-	(*FeedStatus)(nil),                    // 68: cutwater.FeedStatus
-	(*LinkFault)(nil),                     // 69: cutwater.LinkFault
-	(*MaintenanceWindow)(nil),             // 70: cutwater.MaintenanceWindow
-	(*GatewayReport)(nil),                 // 71: cutwater.GatewayReport
-	(*Timeline)(nil),                      // 72: cutwater.Timeline
-	(*LegacyEpoch)(nil),                   // 73: cutwater.LegacyEpoch
-	(*TermCommand)(nil),                   // 74: cutwater.TermCommand
-	(*EventLog)(nil),                      // 75: cutwater.EventLog
-	(*RegisterCommitsRequest)(nil),        // 76: cutwater.RegisterCommitsRequest
-	(*ShardCommit)(nil),                   // 77: cutwater.ShardCommit
-	(*TimestampRequest)(nil),              // 78: cutwater.TimestampRequest
-	(*FeedRequest)(nil),                   // 79: cutwater.FeedRequest
-	(*CheckLegacyCheckpointRequest)(nil),  // 80: cutwater.CheckLegacyCheckpointRequest
-	(*LinkReport)(nil),                    // 81: cutwater.LinkReport
-	(*MaintenanceRequest)(nil),            // 82: cutwater.MaintenanceRequest
-	(*Event)(nil),                         // 83: cutwater.Event
-	(*ListEventsRequest)(nil),             // 84: cutwater.ListEventsRequest
-	(*TimestampResponse)(nil),             // 85: cutwater.TimestampResponse
-	(*FeedResponse)(nil),                  // 86: cutwater.FeedResponse
-	(*CheckLegacyCheckpointResponse)(nil), // 87: cutwater.CheckLegacyCheckpointResponse
-	(*RegisterCommitsResponse)(nil),       // 88: cutwater.RegisterCommitsResponse
+	(*CpuUsage)(nil),                      // 47: cutwater.CpuUsage
+	(*PlacementLoad)(nil),                 // 48: cutwater.PlacementLoad
+	nil,                                   // 49: cutwater.IdentifyResponse.PollRoundTripsMsEntry
+	nil,                                   // 50: cutwater.HistoryCutoff.TimestampLimitsEntry
+	nil,                                   // 51: cutwater.HistoryCutoff.JoinsEntry
+	nil,                                   // 52: cutwater.HeartbeatRequest.EventsEntry
+	nil,                                   // 53: cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	nil,                                   // 54: cutwater.HeartbeatRequest.ShardWatermarksEntry
+	nil,                                   // 55: cutwater.HeartbeatRequest.MaxShardLagsMsEntry
+	nil,                                   // 56: cutwater.HeartbeatRequest.LaggingVotersEntry
+	nil,                                   // 57: cutwater.PeerIncarnations.IncarnationsEntry
+	nil,                                   // 58: cutwater.StoreStatus.EventsEntry
+	nil,                                   // 59: cutwater.CoordinatorState.ShardCommitsEntry
+	(*CollectorState_Sample)(nil),         // 60: cutwater.CollectorState.Sample
+	(*CollectorState_Feed)(nil),           // 61: cutwater.CollectorState.Feed
+	nil,                                   // 62: cutwater.StoreOutages.DurationsMsEntry
+	(*Build)(nil),                         // 63: cutwater.Build
+	(*CoordinatorGroup)(nil),              // 64: cutwater.CoordinatorGroup
+	(*CoordinatorPosition)(nil),           // 65: cutwater.CoordinatorPosition
+	(*ShardLocation)(nil),                 // 66: cutwater.ShardLocation
+	(*History)(nil),                       // 67: cutwater.History
+	(*ShardDescriptor)(nil),               // 68: cutwater.ShardDescriptor
+	(*Membership)(nil),                    // 69: cutwater.Membership
+	(*FeedStatus)(nil),                    // 70: cutwater.FeedStatus
+	(*LinkFault)(nil),                     // 71: cutwater.LinkFault
+	(*MaintenanceWindow)(nil),             // 72: cutwater.MaintenanceWindow
+	(*GatewayReport)(nil),                 // 73: cutwater.GatewayReport
+	(*Timeline)(nil),                      // 74: cutwater.Timeline
+	(*LegacyEpoch)(nil),                   // 75: cutwater.LegacyEpoch
+	(*TermCommand)(nil),                   // 76: cutwater.TermCommand
+	(*EventLog)(nil),                      // 77: cutwater.EventLog
+	(*RegisterCommitsRequest)(nil),        // 78: cutwater.RegisterCommitsRequest
+	(*ShardCommit)(nil),                   // 79: cutwater.ShardCommit
+	(*TimestampRequest)(nil),              // 80: cutwater.TimestampRequest
+	(*FeedRequest)(nil),                   // 81: cutwater.FeedRequest
+	(*CheckLegacyCheckpointRequest)(nil),  // 82: cutwater.CheckLegacyCheckpointRequest
+	(*LinkReport)(nil),                    // 83: cutwater.LinkReport
+	(*MaintenanceRequest)(nil),            // 84: cutwater.MaintenanceRequest
+	(*Event)(nil),                         // 85: cutwater.Event
+	(*ListEventsRequest)(nil),             // 86: cutwater.ListEventsRequest
+	(*TimestampResponse)(nil),             // 87: cutwater.TimestampResponse
+	(*FeedResponse)(nil),                  // 88: cutwater.FeedResponse
+	(*CheckLegacyCheckpointResponse)(nil), // 89: cutwater.CheckLegacyCheckpointResponse
+	(*RegisterCommitsResponse)(nil),       // 90: cutwater.RegisterCommitsResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
 	3,   // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
 	33,  // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
-	47,  // 2: cutwater.IdentifyResponse.poll_round_trips_ms:type_name -> cutwater.IdentifyResponse.PollRoundTripsMsEntry
-	61,  // 3: cutwater.ProcessUsage.build:type_name -> cutwater.Build
+	49,  // 2: cutwater.IdentifyResponse.poll_round_trips_ms:type_name -> cutwater.IdentifyResponse.PollRoundTripsMsEntry
+	63,  // 3: cutwater.ProcessUsage.build:type_name -> cutwater.Build
 	4,   // 4: cutwater.Barriers.stores:type_name -> cutwater.StoreRecord
-	62,  // 5: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	63,  // 6: cutwater.Barriers.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	64,  // 5: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	65,  // 6: cutwater.Barriers.coordinator_position:type_name -> cutwater.CoordinatorPosition
 	10,  // 7: cutwater.Barriers.rebuild_attempts:type_name -> cutwater.RebuildAttempts
 	7,   // 8: cutwater.Barriers.finished_rebuild:type_name -> cutwater.FinishedRebuild
 	6,   // 9: cutwater.Barriers.rebuild_joins:type_name -> cutwater.RebuildJoin
 	8,   // 10: cutwater.FinishedRebuild.cutoffs:type_name -> cutwater.HistoryCutoff
-	48,  // 11: cutwater.HistoryCutoff.timestamp_limits:type_name -> cutwater.HistoryCutoff.TimestampLimitsEntry
-	49,  // 12: cutwater.HistoryCutoff.joins:type_name -> cutwater.HistoryCutoff.JoinsEntry
+	50,  // 11: cutwater.HistoryCutoff.timestamp_limits:type_name -> cutwater.HistoryCutoff.TimestampLimitsEntry
+	51,  // 12: cutwater.HistoryCutoff.joins:type_name -> cutwater.HistoryCutoff.JoinsEntry
 	6,   // 13: cutwater.RebuildJoinList.joins:type_name -> cutwater.RebuildJoin
 	4,   // 14: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	64,  // 15: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	66,  // 15: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
 	11,  // 16: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	65,  // 17: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
-	66,  // 18: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	67,  // 17: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
+	68,  // 18: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
 	0,   // 19: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
 	16,  // 20: cutwater.DiskQuota.limiting_disk:type_name -> cutwater.DiskStatus
-	63,  // 21: cutwater.HeartbeatRequest.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	65,  // 21: cutwater.HeartbeatRequest.coordinator_position:type_name -> cutwater.CoordinatorPosition
 	4,   // 22: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
 	15,  // 23: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
-	50,  // 24: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
-	51,  // 25: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	3,   // 26: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
-	33,  // 27: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
-	16,  // 28: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
-	5,   // 29: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
-	62,  // 30: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	52,  // 31: cutwater.HeartbeatRequest.shard_watermarks:type_name -> cutwater.HeartbeatRequest.ShardWatermarksEntry
-	53,  // 32: cutwater.HeartbeatRequest.max_shard_lags_ms:type_name -> cutwater.HeartbeatRequest.MaxShardLagsMsEntry
-	54,  // 33: cutwater.HeartbeatRequest.lagging_voters:type_name -> cutwater.HeartbeatRequest.LaggingVotersEntry
-	63,  // 34: cutwater.HeartbeatResponse.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	11,  // 35: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	66,  // 36: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	66,  // 37: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
-	17,  // 38: cutwater.HeartbeatResponse.disk_quota:type_name -> cutwater.DiskQuota
-	62,  // 39: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	21,  // 40: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
-	3,   // 41: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
-	11,  // 42: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	65,  // 43: cutwater.AssignmentResponse.history:type_name -> cutwater.History
-	66,  // 44: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
-	67,  // 45: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
-	55,  // 46: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
-	36,  // 47: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
-	37,  // 48: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
-	38,  // 49: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
-	35,  // 50: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
-	23,  // 51: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
-	68,  // 52: cutwater.ClusterStatus.feeds:type_name -> cutwater.FeedStatus
-	69,  // 53: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
-	65,  // 54: cutwater.ClusterStatus.history:type_name -> cutwater.History
-	67,  // 55: cutwater.ClusterStatus.coordinator_membership:type_name -> cutwater.Membership
-	70,  // 56: cutwater.ClusterStatus.maintenance_windows:type_name -> cutwater.MaintenanceWindow
-	71,  // 57: cutwater.ClusterStatus.gateways:type_name -> cutwater.GatewayReport
-	3,   // 58: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
-	3,   // 59: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	4,   // 60: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	56,  // 61: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	16,  // 62: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
-	3,   // 63: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	15,  // 64: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	67,  // 65: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	11,  // 66: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	66,  // 67: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	66,  // 68: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	57,  // 69: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
-	41,  // 70: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
-	72,  // 71: cutwater.CoordinatorState.timelines:type_name -> cutwater.Timeline
-	73,  // 72: cutwater.CoordinatorState.legacy_epochs:type_name -> cutwater.LegacyEpoch
-	74,  // 73: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
-	66,  // 74: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
-	40,  // 75: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
-	70,  // 76: cutwater.CoordinatorState.maintenance_windows:type_name -> cutwater.MaintenanceWindow
-	75,  // 77: cutwater.CoordinatorState.event_log:type_name -> cutwater.EventLog
-	46,  // 78: cutwater.CoordinatorState.store_outages:type_name -> cutwater.StoreOutages
-	58,  // 79: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
-	59,  // 80: cutwater.CollectorState.feeds:type_name -> cutwater.CollectorState.Feed
-	23,  // 81: cutwater.CollectorState.inherited_leases:type_name -> cutwater.PinRequest
-	8,   // 82: cutwater.Rebuild.cutoffs:type_name -> cutwater.HistoryCutoff
-	4,   // 83: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	66,  // 84: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	66,  // 85: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	76,  // 86: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
-	41,  // 87: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	72,  // 88: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
-	72,  // 89: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
-	73,  // 90: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
-	66,  // 91: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
-	40,  // 92: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
-	70,  // 93: cutwater.CoordinatorCommand.maintenance_window:type_name -> cutwater.MaintenanceWindow
-	75,  // 94: cutwater.CoordinatorCommand.event_log:type_name -> cutwater.EventLog
-	46,  // 95: cutwater.CoordinatorCommand.store_outages:type_name -> cutwater.StoreOutages
-	60,  // 96: cutwater.StoreOutages.durations_ms:type_name -> cutwater.StoreOutages.DurationsMsEntry
-	9,   // 97: cutwater.HistoryCutoff.JoinsEntry.value:type_name -> cutwater.RebuildJoinList
-	45,  // 98: cutwater.HeartbeatRequest.LaggingVotersEntry.value:type_name -> cutwater.ShardIdList
-	77,  // 99: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
-	58,  // 100: cutwater.CollectorState.Feed.position:type_name -> cutwater.CollectorState.Sample
-	1,   // 101: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	78,  // 102: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	12,  // 103: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	1,   // 104: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	43,  // 105: cutwater.Coordinator.ForecastRows:input_type -> cutwater.RowForecast
-	18,  // 106: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	20,  // 107: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	23,  // 108: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	79,  // 109: cutwater.Coordinator.UpdateFeeds:input_type -> cutwater.FeedRequest
-	24,  // 110: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	72,  // 111: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
-	80,  // 112: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
-	25,  // 113: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	26,  // 114: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	27,  // 115: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
-	76,  // 116: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
-	28,  // 117: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
-	1,   // 118: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
-	81,  // 119: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	30,  // 120: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	1,   // 121: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	1,   // 122: cutwater.Coordinator.FinalizeUpgrade:input_type -> cutwater.Empty
-	82,  // 123: cutwater.Coordinator.SetMaintenance:input_type -> cutwater.MaintenanceRequest
-	83,  // 124: cutwater.Coordinator.RecordEvent:input_type -> cutwater.Event
-	84,  // 125: cutwater.Coordinator.ListEvents:input_type -> cutwater.ListEventsRequest
-	71,  // 126: cutwater.Coordinator.ReportGateway:input_type -> cutwater.GatewayReport
-	2,   // 127: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	85,  // 128: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	13,  // 129: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	14,  // 130: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	44,  // 131: cutwater.Coordinator.ForecastRows:output_type -> cutwater.ForecastStatus
-	19,  // 132: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	22,  // 133: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	1,   // 134: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	86,  // 135: cutwater.Coordinator.UpdateFeeds:output_type -> cutwater.FeedResponse
-	1,   // 136: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	1,   // 137: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
-	87,  // 138: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
-	1,   // 139: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	1,   // 140: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	1,   // 141: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
-	88,  // 142: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
-	28,  // 143: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
-	29,  // 144: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
-	1,   // 145: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	31,  // 146: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	34,  // 147: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	1,   // 148: cutwater.Coordinator.FinalizeUpgrade:output_type -> cutwater.Empty
-	1,   // 149: cutwater.Coordinator.SetMaintenance:output_type -> cutwater.Empty
-	1,   // 150: cutwater.Coordinator.RecordEvent:output_type -> cutwater.Empty
-	75,  // 151: cutwater.Coordinator.ListEvents:output_type -> cutwater.EventLog
-	1,   // 152: cutwater.Coordinator.ReportGateway:output_type -> cutwater.Empty
-	127, // [127:153] is the sub-list for method output_type
-	101, // [101:127] is the sub-list for method input_type
-	101, // [101:101] is the sub-list for extension type_name
-	101, // [101:101] is the sub-list for extension extendee
-	0,   // [0:101] is the sub-list for field type_name
+	52,  // 24: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
+	53,  // 25: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	47,  // 26: cutwater.HeartbeatRequest.cpu:type_name -> cutwater.CpuUsage
+	3,   // 27: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
+	33,  // 28: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
+	16,  // 29: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
+	5,   // 30: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
+	64,  // 31: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	54,  // 32: cutwater.HeartbeatRequest.shard_watermarks:type_name -> cutwater.HeartbeatRequest.ShardWatermarksEntry
+	55,  // 33: cutwater.HeartbeatRequest.max_shard_lags_ms:type_name -> cutwater.HeartbeatRequest.MaxShardLagsMsEntry
+	56,  // 34: cutwater.HeartbeatRequest.lagging_voters:type_name -> cutwater.HeartbeatRequest.LaggingVotersEntry
+	65,  // 35: cutwater.HeartbeatResponse.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	11,  // 36: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
+	68,  // 37: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	68,  // 38: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	17,  // 39: cutwater.HeartbeatResponse.disk_quota:type_name -> cutwater.DiskQuota
+	64,  // 40: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	21,  // 41: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
+	3,   // 42: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
+	11,  // 43: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
+	67,  // 44: cutwater.AssignmentResponse.history:type_name -> cutwater.History
+	68,  // 45: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
+	69,  // 46: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
+	57,  // 47: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
+	36,  // 48: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
+	37,  // 49: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
+	38,  // 50: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
+	35,  // 51: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
+	23,  // 52: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
+	70,  // 53: cutwater.ClusterStatus.feeds:type_name -> cutwater.FeedStatus
+	71,  // 54: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
+	67,  // 55: cutwater.ClusterStatus.history:type_name -> cutwater.History
+	69,  // 56: cutwater.ClusterStatus.coordinator_membership:type_name -> cutwater.Membership
+	72,  // 57: cutwater.ClusterStatus.maintenance_windows:type_name -> cutwater.MaintenanceWindow
+	73,  // 58: cutwater.ClusterStatus.gateways:type_name -> cutwater.GatewayReport
+	3,   // 59: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	3,   // 60: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	4,   // 61: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	58,  // 62: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	16,  // 63: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
+	47,  // 64: cutwater.StoreStatus.cpu:type_name -> cutwater.CpuUsage
+	48,  // 65: cutwater.StoreStatus.load:type_name -> cutwater.PlacementLoad
+	3,   // 66: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	15,  // 67: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	69,  // 68: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	11,  // 69: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	68,  // 70: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	68,  // 71: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	59,  // 72: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
+	41,  // 73: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	74,  // 74: cutwater.CoordinatorState.timelines:type_name -> cutwater.Timeline
+	75,  // 75: cutwater.CoordinatorState.legacy_epochs:type_name -> cutwater.LegacyEpoch
+	76,  // 76: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
+	68,  // 77: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
+	40,  // 78: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
+	72,  // 79: cutwater.CoordinatorState.maintenance_windows:type_name -> cutwater.MaintenanceWindow
+	77,  // 80: cutwater.CoordinatorState.event_log:type_name -> cutwater.EventLog
+	46,  // 81: cutwater.CoordinatorState.store_outages:type_name -> cutwater.StoreOutages
+	60,  // 82: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
+	61,  // 83: cutwater.CollectorState.feeds:type_name -> cutwater.CollectorState.Feed
+	23,  // 84: cutwater.CollectorState.inherited_leases:type_name -> cutwater.PinRequest
+	8,   // 85: cutwater.Rebuild.cutoffs:type_name -> cutwater.HistoryCutoff
+	4,   // 86: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	68,  // 87: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	68,  // 88: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	78,  // 89: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
+	41,  // 90: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	74,  // 91: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
+	74,  // 92: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
+	75,  // 93: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
+	68,  // 94: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
+	40,  // 95: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
+	72,  // 96: cutwater.CoordinatorCommand.maintenance_window:type_name -> cutwater.MaintenanceWindow
+	77,  // 97: cutwater.CoordinatorCommand.event_log:type_name -> cutwater.EventLog
+	46,  // 98: cutwater.CoordinatorCommand.store_outages:type_name -> cutwater.StoreOutages
+	62,  // 99: cutwater.StoreOutages.durations_ms:type_name -> cutwater.StoreOutages.DurationsMsEntry
+	9,   // 100: cutwater.HistoryCutoff.JoinsEntry.value:type_name -> cutwater.RebuildJoinList
+	45,  // 101: cutwater.HeartbeatRequest.LaggingVotersEntry.value:type_name -> cutwater.ShardIdList
+	79,  // 102: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
+	60,  // 103: cutwater.CollectorState.Feed.position:type_name -> cutwater.CollectorState.Sample
+	1,   // 104: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	80,  // 105: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	12,  // 106: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,   // 107: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	43,  // 108: cutwater.Coordinator.ForecastRows:input_type -> cutwater.RowForecast
+	18,  // 109: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	20,  // 110: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	23,  // 111: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	81,  // 112: cutwater.Coordinator.UpdateFeeds:input_type -> cutwater.FeedRequest
+	24,  // 113: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	74,  // 114: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
+	82,  // 115: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
+	25,  // 116: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	26,  // 117: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	27,  // 118: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
+	78,  // 119: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
+	28,  // 120: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
+	1,   // 121: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
+	83,  // 122: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	30,  // 123: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,   // 124: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	1,   // 125: cutwater.Coordinator.FinalizeUpgrade:input_type -> cutwater.Empty
+	84,  // 126: cutwater.Coordinator.SetMaintenance:input_type -> cutwater.MaintenanceRequest
+	85,  // 127: cutwater.Coordinator.RecordEvent:input_type -> cutwater.Event
+	86,  // 128: cutwater.Coordinator.ListEvents:input_type -> cutwater.ListEventsRequest
+	73,  // 129: cutwater.Coordinator.ReportGateway:input_type -> cutwater.GatewayReport
+	2,   // 130: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	87,  // 131: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	13,  // 132: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	14,  // 133: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	44,  // 134: cutwater.Coordinator.ForecastRows:output_type -> cutwater.ForecastStatus
+	19,  // 135: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	22,  // 136: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,   // 137: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	88,  // 138: cutwater.Coordinator.UpdateFeeds:output_type -> cutwater.FeedResponse
+	1,   // 139: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	1,   // 140: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
+	89,  // 141: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
+	1,   // 142: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,   // 143: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	1,   // 144: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
+	90,  // 145: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
+	28,  // 146: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
+	29,  // 147: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
+	1,   // 148: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	31,  // 149: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	34,  // 150: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	1,   // 151: cutwater.Coordinator.FinalizeUpgrade:output_type -> cutwater.Empty
+	1,   // 152: cutwater.Coordinator.SetMaintenance:output_type -> cutwater.Empty
+	1,   // 153: cutwater.Coordinator.RecordEvent:output_type -> cutwater.Empty
+	77,  // 154: cutwater.Coordinator.ListEvents:output_type -> cutwater.EventLog
+	1,   // 155: cutwater.Coordinator.ReportGateway:output_type -> cutwater.Empty
+	130, // [130:156] is the sub-list for method output_type
+	104, // [104:130] is the sub-list for method input_type
+	104, // [104:104] is the sub-list for extension type_name
+	104, // [104:104] is the sub-list for extension extendee
+	0,   // [0:104] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }
@@ -5248,7 +5403,7 @@ func file_cutwater_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   60,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

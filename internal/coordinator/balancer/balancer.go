@@ -21,9 +21,6 @@ import (
 )
 
 const (
-	// busyStoreLoad is the rows per second of replicas that take about two cores, as
-	// measured with cold data.
-	busyStoreLoad = 1_000_000
 	// A survey holds up the planning of repairs, and so has a short timeout.
 	surveyTimeout          = 3 * time.Second
 	maxConcurrentSamplings = 512
@@ -42,7 +39,9 @@ type Balancer struct {
 	slowCauses atomic.Pointer[map[uint64]string]
 	// silentLeaders has node IDs. The slice is replaced, never modified.
 	silentLeaders atomic.Pointer[[]uint64]
-	forecast      forecastState
+	// storeLoads is keyed by node ID. The map is replaced, never modified.
+	storeLoads atomic.Pointer[map[uint64]placement.StoreLoad]
+	forecast   forecastState
 
 	// Run owns the remaining fields.
 	tasks         sync.WaitGroup
@@ -51,12 +50,12 @@ type Balancer struct {
 	healthMonitor *health.ClusterMonitor
 }
 
-// New returns the balancer of a term. It sets config.BusyLoad itself.
+// New returns the balancer of a term.
 func New(term *leadership.Term, stores *directory.Tracker, config placement.Config) *Balancer {
-	config.BusyLoad = busyStoreLoad
 	b := &Balancer{term: term, stores: stores, replicaCount: config.ReplicaCount, planner: placement.NewPlanner(config), healthMonitor: health.NewClusterMonitor()}
 	b.slowCauses.Store(&map[uint64]string{})
 	b.silentLeaders.Store(new([]uint64))
+	b.storeLoads.Store(new(b.planner.ListStoreLoads()))
 	return b
 }
 
@@ -74,7 +73,9 @@ func (b *Balancer) planOperations() {
 	b.removeEndedOperations()
 	b.updateStoreHealth(stores)
 	states := map[uint64]placement.StoreState{}
-	for _, store := range stores {
+	for index, store := range stores {
+		usage := b.stores.GetHeartbeat(store.ID).CPU
+		stores[index].CPU = placement.CPUUsage{UsedCores: usage.GetUsedCores(), AvailableCores: usage.GetAvailableCores()}
 		states[store.ID] = store.State
 	}
 	var running []placement.Operation
@@ -105,14 +106,21 @@ func (b *Balancer) planOperations() {
 	b.stores.UpdateRebuildDelays(stores, shards)
 	b.addDiskSpace(stores, shards)
 	b.cancelMovesWithoutSpace(stores)
-	b.planForecast(stores, shards, running)
+	b.planForecast()
 	operations, survey := b.planner.Plan(time.Now(), stores, shards, running)
+	b.storeLoads.Store(new(b.planner.ListStoreLoads()))
 	for _, operation := range operations {
 		b.startOperation(operation, statuses[indexes[operation.Shard]:])
 	}
 	if survey != nil {
 		b.runSurvey(survey, shards)
 	}
+}
+
+// GetStoreLoad returns zeros unless the planner has compared the store with the others.
+func (b *Balancer) GetStoreLoad(nodeID uint64) *pb.PlacementLoad {
+	load := (*b.storeLoads.Load())[nodeID]
+	return &pb.PlacementLoad{Capacity: load.Capacity, Cost: load.Cost, PlannedCost: load.PlannedCost}
 }
 
 // markSplitPieces sets Busy on the shards that a running split has made, and may cut further.
@@ -152,7 +160,9 @@ func (b *Balancer) runSurvey(survey *placement.Survey, shards []placement.Shard)
 		b.term.Logger.Info("rebalancing is postponed, since shards were not sampled", "shard_count", failureCount.Load(), "error", err)
 		return
 	}
-	b.term.Logger.Info("rebalancing shards", "cause", survey.Cause, "shard_count", len(shards), "target_shard_count", b.planner.SetLayout(survey, samples))
+	targetShardCount := b.planner.SetLayout(survey, samples)
+	b.term.Logger.Info("rebalancing shards", "cause", survey.Cause, "shard_count", len(shards),
+		"target_shard_count", targetShardCount)
 }
 
 func newPlacementShard(status *pb.ShardStatus) placement.Shard {

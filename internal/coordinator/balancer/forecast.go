@@ -15,15 +15,14 @@ const (
 	// A cluster with more than maxForecastBytes in all its shards has better samples than a forecast.
 	// Its load does not count: that of starting processes can exceed any limit, and predicts nothing.
 	maxForecastBytes = 64 << 20
-	// A forecast expires after forecastLifetime if the shards do not settle. Until then, those of
-	// the other partitions of a load are ignored.
+	// For forecastLifetime after the layout of a forecast, those of the other partitions of a load are ignored.
 	forecastLifetime = time.Minute
 )
 
 // forecastState has the last forecast that the balancer has accepted.
 type forecastState struct {
 	mutex sync.Mutex
-	// pending is nil once the planner has its layout.
+	// pending is nil once the planner has it.
 	pending      *placement.Sample
 	isInProgress bool
 	expiryTime   time.Time
@@ -42,7 +41,7 @@ func (b *Balancer) AddForecast(forecast *pb.RowForecast) *pb.ForecastStatus {
 	}
 	slices.SortFunc(forecast.LoadRows, bytes.Compare)
 	slices.SortFunc(forecast.ByteRows, bytes.Compare)
-	f.pending, f.isInProgress, f.expiryTime = &placement.Sample{LoadRows: forecast.LoadRows, ByteRows: forecast.ByteRows}, true, time.Now().Add(forecastLifetime)
+	f.pending, f.isInProgress = &placement.Sample{LoadRows: forecast.LoadRows, ByteRows: forecast.ByteRows}, true
 	return &pb.ForecastStatus{IsInProgress: true}
 }
 
@@ -59,21 +58,17 @@ func (b *Balancer) countStoresForForecast() int {
 	return len(live)
 }
 
-// planForecast precedes each call of Plan, and has its arguments.
-func (b *Balancer) planForecast(stores []placement.Store, shards []placement.Shard, running []placement.Operation) {
+// planForecast precedes each call of Plan.
+func (b *Balancer) planForecast() {
 	f, now := &b.forecast, time.Now()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	switch {
-	case !f.isInProgress:
-	case f.pending == nil:
-		f.isInProgress, f.expiryTime = b.planner.HasLayout(), now.Add(forecastLifetime)
-	case now.After(f.expiryTime):
+	if f.pending != nil {
+		b.term.Logger.Info("rebalancing shards", "cause", "a sample of the first load")
+		b.planner.SetForecast(now, *f.pending)
 		f.pending = nil
-	default:
-		if shardCount := b.planner.SetForecast(now, stores, shards, running, *f.pending); shardCount > 0 {
-			b.term.Logger.Info("rebalancing shards", "cause", "a sample of the first load", "shard_count", len(shards), "target_shard_count", shardCount)
-			f.pending = nil
-		}
+	}
+	if f.isInProgress {
+		f.isInProgress, f.expiryTime = b.planner.HasForecast(), now.Add(forecastLifetime)
 	}
 }

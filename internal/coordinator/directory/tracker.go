@@ -22,6 +22,7 @@ type Heartbeat struct {
 	Events             map[string]uint64
 	UptimeMilliseconds int64
 	Usage              *pb.ProcessUsage
+	CPU                *pb.CpuUsage
 	RecoveryWaits      []*pb.RecoveryWait
 	Disk               *pb.DiskStatus
 	TimestampLimit     uint64
@@ -82,7 +83,7 @@ func (t *Tracker) RecordHeartbeat(nodeID uint64, request *pb.HeartbeatRequest) e
 	t.updateLagReporters(nodeID, request)
 	t.heartbeats[nodeID] = Heartbeat{
 		Time: time.Now(), Events: request.Events, UptimeMilliseconds: request.UptimeMs, Usage: request.Usage, RecoveryWaits: request.RecoveryWaits,
-		Health: newHealthSample(request, t.heartbeats[nodeID]), Disk: request.Disk,
+		Health: newHealthSample(request, t.heartbeats[nodeID]), Disk: request.Disk, CPU: request.Cpu,
 		TimestampLimit: request.Barriers.GetTimestampLimit(),
 		StallCause:     request.StallCause, diskStallTime: computeDiskStallTime(request, t.heartbeats[nodeID]),
 		laggingVoters: request.LaggingVoters,

@@ -2,39 +2,42 @@ package placement
 
 import (
 	"cmp"
-	"math"
 	"slices"
 )
 
 // These are in multiples of the tolerance, or of its square.
 const (
-	// A bin is left alone within acceptedDeviation, which leaves the rest of the tolerance to drift.
-	acceptedDeviation = 0.3
+	// A bin is left alone within acceptedImbalance, which leaves the rest of the tolerance to drift.
+	acceptedImbalance = 0.35
 	// A step leaves a balanced bin off by up to maxOvershoot, so that bins can exchange load for
 	// bytes, and many full bins can fill an empty one.
 	maxOvershoot = 0.4
-	// A step must lower the sum of squared deviations by minGain, plus spanCost if it adds a
-	// span, plus byteCost times its bytes.
-	minGain  = 0.01
-	spanCost = 0.08
-	byteCost = 0.1
-	// All steps together must lower the stores' imbalances above violationThreshold by
-	// minViolationGain and by minViolationFraction. Otherwise a hot row, which causes layout
+	// A step must lower the sum of squared deviations by its own cost, plus splitCost for each shard that
+	// it adds, plus at least minByteCost times its bytes. On a busy store, a split or a move takes seconds.
+	transferCost   = 0.02
+	relocationCost = 0.1
+	splitCost      = 0.12
+	minByteCost    = 0.25
+	// All steps together must lower the stores' imbalances above violationThreshold, in one dimension,
+	// by minViolationGain and by minViolationFraction. Otherwise a hot row, which causes layout
 	// after layout, would have each of them follow the noise of its samples.
-	violationThreshold   = 0.6
+	violationThreshold   = 0.5
 	minViolationGain     = 0.25
-	minViolationFraction = 0.1
+	minViolationFraction = 0.3
+	// Two spans of one bin are joined as readily as two that are 1/sameBinJoinFactor times lighter, of
+	// which one must move.
+	sameBinJoinFactor = 0.25
 )
 
-// assignment maps segments to bins, which are copysets or leading stores, so that the bins
-// have their expected weights and few spans.
+// assignment maps spans of segments to bins, which are copysets or leading stores, so that the bins
+// have their expected weights. Each span becomes a shard.
 type assignment struct {
-	// segments[i].isPinned ends a span even within one bin.
 	segments []segment
-	bins     []int
 	// deviations has the weight of each bin, minus the expected one.
 	deviations []vector
-	// listCandidates returns the bins that may have the segment at index. They change only at a pin.
+	// stepCost is that of any step, and byteCost that of moving one tolerance of bytes.
+	stepCost, byteCost float64
+	// listCandidates returns the bins that may have the span with the segment at index.
 	listCandidates func(index int) []int
 	// listStores returns the stores that bear the weight of bin.
 	listStores func(bin int) []storeIndex
@@ -44,45 +47,39 @@ type assignment struct {
 type span struct{ low, high, bin int }
 
 func (a *assignment) listSpans() (spans []span) {
-	for i, bin := range a.bins {
-		if i == 0 || bin != a.bins[i-1] || a.segments[i].isPinned {
-			spans = append(spans, span{low: i, bin: bin})
+	for i := range a.segments {
+		if a.segments[i].startsShard {
+			spans = append(spans, span{low: i, bin: a.segments[i].bin})
 		}
 		spans[len(spans)-1].high = i + 1
 	}
 	return spans
 }
 
-// appendSegment puts the first segment that has no bin into bin.
-func (a *assignment) appendSegment(bin int) {
-	a.deviations[bin] = a.deviations[bin].addScaled(1, a.segments[len(a.bins)].weight)
-	a.bins = append(a.bins, bin)
-}
+func (a *assignment) sumSpan(s span) vector { return sumWeights(a.segments[s.low:s.high]) }
 
-func (a *assignment) reassignSpan(s span) {
+// assignSpan puts segments that are in no bin into that of s.
+func (a *assignment) assignSpan(s span) {
+	a.deviations[s.bin] = a.deviations[s.bin].addScaled(1, a.sumSpan(s))
 	for i := s.low; i < s.high; i++ {
-		a.deviations[a.bins[i]] = a.deviations[a.bins[i]].addScaled(-1, a.segments[i].weight)
-		a.deviations[s.bin] = a.deviations[s.bin].addScaled(1, a.segments[i].weight)
-		a.bins[i] = s.bin
+		a.segments[i].bin = s.bin
 	}
 }
 
-// getNeighborBins returns the bins of the spans that s can join, or -1.
-func (a *assignment) getNeighborBins(s span) (left, right int) {
-	left, right = -1, -1
-	if s.low > 0 && !a.segments[s.low].isPinned {
-		left = a.bins[s.low-1]
+// reassignSpan makes s, a part of one span, a span of its own.
+func (a *assignment) reassignSpan(s span) {
+	source := a.segments[s.low].bin
+	a.deviations[source] = a.deviations[source].addScaled(-1, a.sumSpan(s))
+	a.assignSpan(s)
+	if a.segments[s.low].startsShard = true; s.high < len(a.segments) {
+		a.segments[s.high].startsShard = true
 	}
-	if s.high < len(a.bins) && !a.segments[s.high].isPinned {
-		right = a.bins[s.high]
-	}
-	return left, right
 }
 
 // sumExcess returns the weight that has to change its bin for a perfect balance.
 func (a *assignment) sumExcess() (excess float64) {
 	for _, deviation := range a.deviations {
-		for _, value := range deviation {
+		for _, value := range deviation[:dimensionFirstTable] {
 			excess += max(0, value)
 		}
 	}
@@ -90,7 +87,7 @@ func (a *assignment) sumExcess() (excess float64) {
 }
 
 // computeViolation returns by how much the stores' deviations approach or exceed the tolerance.
-func (a *assignment) computeViolation() (violation float64) {
+func (a *assignment) computeViolation() (violation vector) {
 	var storeDeviations []vector
 	for bin, deviation := range a.deviations {
 		for _, store := range a.listStores(bin) {
@@ -99,149 +96,179 @@ func (a *assignment) computeViolation() (violation float64) {
 		}
 	}
 	for _, deviation := range storeDeviations {
-		violation += max(0, deviation.computeImbalance()-violationThreshold)
+		for dimension, value := range deviation[:dimensionFirstTable] {
+			violation[dimension] += max(0, max(value, -value/2)-violationThreshold)
+		}
 	}
 	return violation
 }
 
-// balanceBins evens out the deviations with up to maxSpanCount spans. If no span can be
-// added, it first joins them down to reducedSpanCount. It changes nothing unless that removes
-// a surplus of spans, or helps a store that needs it.
-func (a *assignment) balanceBins(reducedSpanCount, maxSpanCount int) {
-	bins, deviations, violation, spanCount := slices.Clone(a.bins), slices.Clone(a.deviations), a.computeViolation(), len(a.listSpans())
-	if spanCount >= maxSpanCount {
-		a.joinSpans(reducedSpanCount)
+// improves reports whether a is worth the operations that lead there from previous.
+func (a *assignment) improves(previous *assignment) bool {
+	remaining := a.computeViolation()
+	for dimension, violation := range previous.computeViolation() {
+		if violation-remaining[dimension] >= max(minViolationGain, minViolationFraction*violation) {
+			return true
+		}
 	}
-	a.takeSteps(maxSpanCount)
-	if spanCount <= maxSpanCount && a.computeViolation() > violation-max(minViolationGain, minViolationFraction*violation) {
-		a.bins, a.deviations = bins, deviations
-	}
+	return false
 }
 
-func (a *assignment) takeSteps(maxSpanCount int) {
-	// Each step lowers the sum of squared deviations and span costs by minGain, so this ends.
+func (a *assignment) clone() *assignment {
+	copied := *a
+	copied.segments, copied.deviations = slices.Clone(a.segments), slices.Clone(a.deviations)
+	return &copied
+}
+
+// balanceBins returns an assignment with more even deviations and up to maxSpanCount spans, or a itself
+// if that does not help a store that needs it.
+func (a *assignment) balanceBins(maxSpanCount int) *assignment {
+	balanced := a.clone()
+	// Each step lowers the sum of squared deviations by stepCost, so this ends.
 	for spans, isImproved := a.listSpans(), true; isImproved; {
 		isImproved = false
-		for _, bin := range a.listDeviatingBins() {
-			if step := a.chooseStep(spans, bin, len(spans) < maxSpanCount); step.gain > minGain {
-				a.reassignSpan(step.span)
-				spans, isImproved = a.listSpans(), true
+		for _, bin := range balanced.listDeviatingBins() {
+			if step := balanced.chooseStep(spans, bin, len(spans) < maxSpanCount); step.gain > 0 {
+				balanced.reassignSpan(step.span)
+				spans, isImproved = balanced.listSpans(), true
 			}
 		}
 	}
+	if balanced.improves(a) {
+		return balanced
+	}
+	return a
 }
 
-// joinSpans gives the lightest spans to the emptier of their neighbors' bins, until
-// spanCount remain or pins separate all.
-func (a *assignment) joinSpans(spanCount int) {
-	for isJoined := true; isJoined; {
-		isJoined = false
-		spans, weights := a.listSpans(), map[span]float64{}
+// joinSpans returns an assignment with spanCount spans, or more if pins or maxLoad separate all.
+// It joins the lightest neighbors, in the bin of the heavier one.
+func (a *assignment) joinSpans(spanCount int, maxLoad float64) *assignment {
+	type join struct {
+		left, right span
+		isRightward bool
+		cost        float64
+	}
+	for joined := a.clone(); ; {
+		var joins []join
+		spans := joined.listSpans()
+		for index, right := range spans[1:] {
+			left := spans[index]
+			leftWeight, rightWeight := joined.sumSpan(left), joined.sumSpan(right)
+			cost := leftWeight.computeSum() + rightWeight.computeSum()
+			if left.bin == right.bin {
+				cost *= sameBinJoinFactor
+			}
+			if !joined.segments[right.low].isPinned && leftWeight[dimensionLoad]+rightWeight[dimensionLoad] <= maxLoad {
+				joins = append(joins, join{left, right, leftWeight.computeSum() < rightWeight.computeSum(), cost})
+			}
+		}
+		if len(joins) == 0 || len(spans) <= spanCount {
+			return joined
+		}
+		slices.SortStableFunc(joins, func(x, y join) int { return cmp.Compare(x.cost, y.cost) })
 		// A third at a time keeps the order close to that of joining one by one.
-		joinCount := min(len(spans)-spanCount, len(spans)/3+1)
-		for _, s := range spans {
-			weights[s] = sumWeights(a.segments[s.low:s.high]).computeSum() + epsilon*float64(s.high-s.low)
-		}
-		slices.SortStableFunc(spans, func(x, y span) int { return cmp.Compare(weights[x], weights[y]) })
-		for _, s := range spans {
-			left, right := a.getNeighborBins(s)
-			if joinCount <= 0 || max(left, right) < 0 {
+		isJoined := map[span]bool{}
+		for _, next := range joins[:min(len(spans)-spanCount, len(joins)/3+1)] {
+			if isJoined[next.left] || isJoined[next.right] {
 				continue
 			}
-			// A span that a neighbor has joined is no longer among the lightest.
-			if joinCount--; left == s.bin || right == s.bin {
-				continue
+			if isJoined[next.left], isJoined[next.right] = true, true; next.isRightward {
+				joined.reassignSpan(span{next.left.low, next.left.high, next.right.bin})
+			} else {
+				joined.reassignSpan(span{next.right.low, next.right.high, next.left.bin})
 			}
-			if s.bin = left; left < 0 || (right >= 0 && a.deviations[right].computeSum() < a.deviations[left].computeSum()) {
-				s.bin = right
-			}
-			a.reassignSpan(s)
-			isJoined = true
+			joined.segments[next.right.low].startsShard = false
 		}
 	}
 }
 
-func (a *assignment) computeMaxDeviation(bin int) float64 {
-	return max(slices.Max(a.deviations[bin][:]), -slices.Min(a.deviations[bin][:]))
-}
-
-// listDeviatingBins returns the bins beyond acceptedDeviation, worst first.
+// listDeviatingBins returns the bins beyond acceptedImbalance, worst first.
 func (a *assignment) listDeviatingBins() (bins []int) {
-	for bin := range a.deviations {
-		if a.computeMaxDeviation(bin) > acceptedDeviation {
+	for bin, deviation := range a.deviations {
+		if deviation.computeImbalance() > acceptedImbalance {
 			bins = append(bins, bin)
 		}
 	}
-	slices.SortStableFunc(bins, func(x, y int) int { return cmp.Compare(a.computeMaxDeviation(y), a.computeMaxDeviation(x)) })
+	slices.SortStableFunc(bins, func(x, y int) int {
+		return cmp.Compare(a.deviations[y].computeImbalance(), a.deviations[x].computeImbalance())
+	})
 	return bins
 }
 
-// step puts a prefix or a suffix of a span into another bin. gain is net of its costs.
+// step puts a part of a span into another bin. gain is net of its costs.
 type step struct {
 	span
 	gain float64
 }
 
 // chooseStep returns the best step into or out of bin.
-func (a *assignment) chooseStep(spans []span, bin int, mayAddSpan bool) (best step) {
+func (a *assignment) chooseStep(spans []span, bin int, maySplit bool) (best step) {
 	for _, s := range spans {
 		if candidates := a.listCandidates(s.low); s.bin == bin {
 			for _, target := range candidates {
-				best = a.improveStep(best, s, target, mayAddSpan)
+				best = a.improveStep(best, s, target, maySplit)
 			}
 		} else if slices.Contains(candidates, bin) {
-			best = a.improveStep(best, s, bin, mayAddSpan)
+			best = a.improveStep(best, s, bin, maySplit)
 		}
 	}
 	return best
 }
 
-// improveStep returns the best step from s to the bin target, or best if that is better.
-func (a *assignment) improveStep(best step, s span, target int, mayAddSpan bool) step {
+// improveStep returns the best step from s to the bin target, or best if that is better. A step
+// begins at either end of s, or at its hottest range.
+func (a *assignment) improveStep(best step, s span, target int, maySplit bool) step {
 	difference := computeDifference(a.deviations[s.bin], a.deviations[target])
-	left, right := a.getNeighborBins(s)
-	// wholeCost is that of reassigning all of s, which joins it to the neighbors in target.
-	var wholeCost, maxGain float64
-	for _, neighbor := range [2]int{left, right} {
-		if neighbor == target {
-			wholeCost -= spanCost
-		}
-	}
+	var maxGain float64
 	for _, value := range difference {
 		maxGain += max(0, value) * value / 2
 	}
-	if target == s.bin || maxGain-wholeCost <= best.gain {
+	if target == s.bin || maxGain-a.stepCost <= best.gain {
 		return best
 	}
-	for _, end := range [2]struct{ first, direction, neighbor int }{{s.low, 1, left}, {s.high - 1, -1, right}} {
-		cost := math.Inf(1)
-		if end.neighbor == target {
-			cost = 0
-		} else if mayAddSpan {
-			cost = spanCost
-		}
+	for _, start := range [...]struct{ first, direction int }{{s.low, 1}, {s.high - 1, -1}, {a.findHotRange(s), 1}} {
 		var weight vector
-		for count, index := 1, end.first; count <= s.high-s.low; count, index = count+1, index+end.direction {
+		for index := start.first; s.low <= index && index < s.high; index += start.direction {
 			weight = weight.addScaled(1, a.segments[index].weight)
-			gain := computeStepGain(weight, difference)
-			if count == s.high-s.low {
-				cost = wholeCost
-			}
-			if gain-cost > best.gain {
-				best = step{span{min(end.first, index), max(end.first, index) + 1, target}, gain - cost}
+			part := span{min(start.first, index), max(start.first, index) + 1, target}
+			splitCount := min(part.low-s.low, 1) + min(s.high-part.high, 1)
+			gain, tableGain := computeStepGains(weight, difference)
+			gain -= a.stepCost + splitCost*float64(splitCount) + a.byteCost*weight[dimensionBytes]
+			// The tables only choose among the steps that are worthwhile without them.
+			if gain > 0 && gain+tableGain > best.gain && (maySplit || splitCount == 0) {
+				best = step{part, gain + tableGain}
 			}
 		}
 	}
 	return best
 }
 
-// computeStepGain returns by how much the sum of squared deviations falls if weight moves
-// between two bins with difference, less the cost of its bytes.
-func computeStepGain(weight, difference vector) (gain float64) {
-	for dimension, value := range weight {
-		gain += 2 * value * (difference[dimension] - value)
+// findHotRange returns the first segment of the range of s whose load most exceeds the cost of its bytes.
+func (a *assignment) findHotRange(s span) (first int) {
+	var sum, bestSum float64
+	first = s.low
+	for start, index := s.low, s.low; index < s.high; index++ {
+		weight := &a.segments[index].weight
+		if sum += weight[dimensionLoad] - max(a.byteCost, 1)*weight[dimensionBytes]; sum <= 0 {
+			sum, start = 0, index+1
+		} else if sum > bestSum {
+			bestSum, first = sum, start
+		}
 	}
-	return gain - byteCost*weight[dimensionBytes]
+	return first
+}
+
+// computeStepGains returns by how much the sum of squared deviations falls if weight moves between two
+// bins with difference, apart from the dimensions of tables, and in those.
+func computeStepGains(weight, difference vector) (gain, tableGain float64) {
+	for dimension, value := range weight {
+		if dimension < dimensionFirstTable {
+			gain += 2 * value * (difference[dimension] - value)
+		} else {
+			tableGain += 2 * value * (difference[dimension] - value)
+		}
+	}
+	return gain, tableGain
 }
 
 // computeDifference returns source − target, without the part of the greater deviation that

@@ -104,7 +104,7 @@ func newPinnedSimulator(t require.TestingT, storeCount, domainCount, shardCount 
 func TestEmptyPinnedShardsSpreadByCount(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		storeCount := 3 * rapid.IntRange(1, 4).Draw(t, "copysetCount")
-		shardCount := rapid.IntRange(storeCount+1, 150).Draw(t, "shardCount")
+		shardCount := rapid.IntRange(len(tableWeights{})*(minPresplitCount+1), 150).Draw(t, "shardCount")
 		s := newPinnedSimulator(t, storeCount, rapid.SampledFrom([]int{0, 1, 3}).Draw(t, "domainCount"), shardCount)
 		s.runToConvergence()
 		s.checkFinalPlacement()
@@ -112,7 +112,8 @@ func TestEmptyPinnedShardsSpreadByCount(t *testing.T) {
 		replicaCounts, leaderCounts := s.countPerStore()
 		meanCount := float64(3*shardCount) / float64(storeCount)
 		// The first shard has no pin.
-		require.LessOrEqual(t, float64(slices.Max(replicaCounts)-1), meanCount+max(minPinsTolerance, relativeTolerance*meanCount), "%v", replicaCounts)
+		maxCount := 1 + meanCount + max(minPinsTolerance, pinsTolerance*meanCount)
+		require.LessOrEqual(t, float64(slices.Max(replicaCounts)), maxCount, "%v", replicaCounts)
 		// Leadership moves only within a shard, so the bound is between its stores.
 		tolerance := int(computeTolerance(int64(len(s.shards)), len(s.stores)))
 		for _, shard := range s.shards {

@@ -14,8 +14,8 @@ const minCopysetFraction = 0.05
 type copyset struct {
 	// stores is sorted.
 	stores []storeIndex
-	// share is the fraction of all load and bytes that belongs on the stores.
-	share float64
+	// share is the fraction of all bytes and pins that belongs on the stores, and loadShare that of the load.
+	share, loadShare float64
 }
 
 // formatCopysetKey returns the same map key for every order of stores.
@@ -37,9 +37,37 @@ func (s *Survey) listPresentCopysets() (sets []copyset) {
 		if _, isKnown := indexes[key]; !isKnown {
 			indexes[key], sets = len(sets), append(sets, copyset{stores: slices.Sorted(slices.Values(shard.voters))})
 		}
-		sets[indexes[key]].share += s.normalize(shard.getWeight()).computeSum() / (total + epsilon)
+		sets[indexes[key]].share += s.normalize(shard.weight).computeSum() / (total + epsilon)
 	}
 	slices.SortStableFunc(sets, func(a, b copyset) int { return cmp.Compare(b.share, a.share) })
+	return sets
+}
+
+// sumStoreShares returns the sum of the shares of each store's sets.
+func (s *Survey) sumStoreShares(sets []copyset) []float64 {
+	shares := make([]float64, len(s.stores))
+	for _, set := range sets {
+		for _, store := range set.stores {
+			shares[store] += set.share
+		}
+	}
+	return shares
+}
+
+// fitShares scales the shares of sets to the quotas of their stores, and divides the load by their capacities.
+func (s *Survey) fitShares(sets []copyset) []copyset {
+	storeShares, shares, loadShares := s.sumStoreShares(sets), make([]float64, len(sets)), make([]float64, len(sets))
+	for index, set := range sets {
+		for _, store := range set.stores {
+			shares[index] += (s.quotas[store] + epsilon) * (set.share + epsilon) / (storeShares[store] + epsilon)
+		}
+		loadShares[index] = shares[index] * s.computeCopysetCapacity(set.stores, s.quotas)
+	}
+	scaleToUnitSum(shares)
+	scaleToUnitSum(loadShares)
+	for index := range sets {
+		sets[index].share, sets[index].loadShare = shares[index], loadShares[index]
+	}
 	return sets
 }
 
@@ -88,19 +116,25 @@ func (s *Survey) chooseCopysets() []copyset {
 		}
 	}
 	// Each copyset exhausts one bound of a store or a failure domain, and each has two.
-	stores := slices.Concat(s.groupByDomain()...)
+	stores := s.orderForMixing()
 	for i := 0; i < 4*len(stores) && b.remainingShare >= b.minShare; i++ {
 		chosen := b.chooseNextStores(stores)
 		b.addCopyset(chosen, b.computeMaxShare(chosen))
 	}
-	var total float64
-	for _, set := range b.sets {
-		total += set.share
+	return s.fitShares(b.sets)
+}
+
+// orderForMixing lists the live stores domain by domain, alternately from the fastest and from the slowest.
+// New copysets then have similar capacities, and so need similar bytes.
+func (p *round) orderForMixing() (stores []storeIndex) {
+	for domain, members := range p.groupByDomain() {
+		sign := float64(1 - 2*(domain%2))
+		slices.SortStableFunc(members, func(x, y storeIndex) int {
+			return cmp.Compare(sign*p.stores[x].capacity, sign*p.stores[y].capacity)
+		})
+		stores = append(stores, members...)
 	}
-	for i := range b.sets {
-		b.sets[i].share /= total
-	}
-	return b.sets
+	return stores
 }
 
 // computeMaxShare returns the greatest share of the diverse stores that keeps the invariant.
@@ -137,7 +171,7 @@ func (b *copysetBuilder) addCopyset(stores []storeIndex, share float64) {
 		b.remainingQuotas[store] -= share
 	}
 	if share >= b.minShare {
-		b.sets = append(b.sets, copyset{slices.Sorted(slices.Values(stores)), share})
+		b.sets = append(b.sets, copyset{stores: slices.Sorted(slices.Values(stores)), share: share})
 	}
 }
 

@@ -66,7 +66,7 @@ func TestShardIsNotSplitWhileDiskOfVoterIsExhausted(t *testing.T) {
 		shard.End = []byte("z")
 		r := newRound(stores, []Shard{shard}, nil, 3)
 		r.planDiversity()
-		r.planLayout(layout{{stores: storeIDs, leader: 1}, {start: []byte("m"), stores: storeIDs, leader: 1}}, 1)
+		r.planLayout(layout{{stores: storeIDs, leader: 1}, {start: []byte("m"), stores: storeIDs, leader: 1}})
 		require.Len(t, r.operations, expectedSplitCount)
 	}
 }

@@ -64,17 +64,3 @@ func TestRebuildDelayFollowsSilentBytesOfDomain(t *testing.T) {
 	expected := map[uint64]time.Duration{1: 3 * time.Minute, 2: 3 * time.Minute, 3: time.Minute, 5: time.Minute, 6: 2 * time.Minute}
 	require.Equal(t, expected, ComputeRebuildDelays(silentStores, shards))
 }
-
-func TestFewIdleStoresDoNotMakeClusterCountAsNew(t *testing.T) {
-	t.Parallel()
-	for idleShardCount, expected := range map[int]bool{1: false, 10: true} {
-		s := newSimulator(t, 1, 3)
-		s.addStores(60, 3)
-		lastID := uint64(0)
-		s.createShards(20, func() []uint64 { lastID += 3; return []uint64{lastID - 2, lastID - 1, lastID} })
-		for index := idleShardCount; index < len(s.shards); index++ {
-			s.shards[index].Load = testStoreLoad
-		}
-		require.Equal(t, expected, newSurvey(newRound(s.stores, s.shards, nil, 3), s.planner.config, false).hasUnusedStore)
-	}
-}

@@ -1,19 +1,23 @@
 package placement
 
 import (
+	"bytes"
+	"cmp"
 	"math"
 	"slices"
 )
 
 const (
-	// These multiples of the target shard count are the spans that the copysets begin with,
-	// and may reach. Balancing the leaders then adds up to two shards to a copyset.
-	initialSpanFactor = 5.0 / 6
-	maxSpanFactor     = 4.0 / 3
+	// Balancing the copysets makes up to maxSpanFactor times the target count of shards, which leaves
+	// room for balancing the leaders. If that is not enough, they are first joined to reducedSpanFactor.
+	reducedSpanFactor = 7.0 / 6
+	maxSpanFactor     = 3.0 / 2
 	// All rows are striped anew if restripeFraction of their weight has to move anyway, and
 	// they are on one copyset or so few that a store receives its part within seconds.
 	restripeFraction      = 0.25
 	maxRestripeStoreBytes = 128 << 20
+	// If the best layout exceeds the budget, a step that uses all of the budget costs budgetCost.
+	budgetCost = 4
 	// Neighbors merge below mergeLoadFraction of the split load, so that they do not split again.
 	mergeLoadFraction = 0.75
 )
@@ -26,31 +30,60 @@ type targetShard struct {
 	start  []byte
 	stores []uint64
 	leader uint64
-	// expectsLoad gives the shard its leader even while it is idle.
-	expectsLoad bool
 }
 
-// computeLayout assigns rows to copysets, and within those to leaders. Both steps begin
-// with the present state and change little of it.
-func (s *Survey) computeLayout(samples []Sample) (target layout) {
-	if s.singleMoveLayout != nil {
-		return s.singleMoveLayout
+// chooseLayout returns the best layout that is within the budget. It assigns rows to copysets, and within
+// those to leaders. Both steps begin with the present state and change little of it.
+func (s *Survey) chooseLayout(segments []segment) (target layout, isOverBudget bool) {
+	presentSets := s.fitShares(s.listPresentCopysets())
+	if s.needsSingleMoves() {
+		target = s.computeSingleMoveLayout()
 	}
-	segments, sets := s.listSegments(samples), s.listPresentCopysets()
-	if s.movesReplicas {
-		sets = s.chooseCopysets()
-	}
-	replicas := s.assignNearestCopysets(segments, sets)
-	if s.movesReplicas {
-		replicas = s.balanceCopysets(replicas, sets)
-	}
-	leaders := s.assignLeaders(replicas, sets)
-	leaders.balanceBins(s.scaleShardCount(1), s.getSpanLimit(maxShardFactor))
-	for _, span := range leaders.listSpans() {
-		shard := targetShard{leader: s.stores[span.bin].id, stores: s.listStoreIDs(sets[replicas.bins[span.low]].stores)}
-		for _, shard.start = range s.listShardStarts(segments[span.low:span.high]) {
-			target = append(target, shard)
+	if sets := presentSets; target == nil {
+		if s.regroupsStores {
+			sets = s.chooseCopysets()
 		}
+		target = s.balanceLeaders(s.balanceCopysets(segments, sets), sets)
+	}
+	if s.computeCopiedBytes(segments, target) <= s.copyBudget {
+		return target, false
+	}
+	// Ranges with a high load and few bytes may still be worth moving.
+	replicas := s.assignNearestCopysets(segments, presentSets)
+	replicas.byteCost += budgetCost * s.tolerance[dimensionBytes] / s.copyBudget
+	target = s.balanceLeaders(replicas.balanceBins(s.getSpanLimit(maxShardFactor)), presentSets)
+	if s.computeCopiedBytes(segments, target) > s.copyBudget {
+		target = s.balanceLeaders(replicas, presentSets)
+	}
+	return target, true
+}
+
+// computeCopiedBytes returns the most bytes that one store receives on the way to target.
+func (s *Survey) computeCopiedBytes(segments []segment, target layout) float64 {
+	receivedBytes, index := make([]float64, len(s.stores)), 0
+	for _, current := range segments {
+		for index+1 < len(target) && bytes.Compare(target[index+1].start, current.start) <= 0 {
+			index++
+		}
+		for _, id := range target[index].stores {
+			if store := s.resolveStore(id); !current.shard.hasReplica(store) {
+				receivedBytes[store] += current.weight[dimensionBytes] * s.tolerance[dimensionBytes]
+			}
+		}
+	}
+	return slices.Max(receivedBytes)
+}
+
+// balanceLeaders completes replicas, an assignment to indexes of sets.
+func (s *Survey) balanceLeaders(replicas *assignment, sets []copyset) layout {
+	s.splitLoadedSpans(replicas)
+	return s.convertToLayout(replicas, s.assignLeaders(replicas, sets).balanceBins(s.getSpanLimit(maxShardFactor)), sets)
+}
+
+func (s *Survey) convertToLayout(replicas, leaders *assignment, sets []copyset) (target layout) {
+	for _, span := range leaders.listSpans() {
+		first := &replicas.segments[span.low]
+		target = append(target, targetShard{first.start, s.listStoreIDs(sets[first.bin].stores), s.stores[span.bin].id})
 	}
 	return target
 }
@@ -58,10 +91,12 @@ func (s *Survey) computeLayout(samples []Sample) (target layout) {
 // newCopysetAssignment returns an assignment to indexes of sets, in which no segment has a bin yet.
 func newCopysetAssignment(segments []segment, sets []copyset) *assignment {
 	var bins []int
-	a, total := &assignment{segments: segments, listCandidates: func(int) []int { return bins }}, sumWeights(segments)
+	total := sumWeights(segments)
+	a := &assignment{segments: slices.Clone(segments), stepCost: relocationCost, byteCost: minByteCost}
+	a.listCandidates = func(int) []int { return bins }
 	a.listStores = func(bin int) []storeIndex { return sets[bin].stores }
 	for bin, set := range sets {
-		bins, a.deviations = append(bins, bin), append(a.deviations, vector{}.addScaled(-set.share, total))
+		bins, a.deviations = append(bins, bin), append(a.deviations, total.scaleByKind(-set.loadShare, -set.share))
 	}
 	return a
 }
@@ -76,102 +111,108 @@ func (s *Survey) assignNearestCopysets(segments []segment, sets []copyset) *assi
 		}
 	}
 	best := 0
-	for i := range segments {
-		if shard := segments[i].shard; i == 0 || shard != segments[i-1].shard {
-			replicaCounts := map[int]int{}
-			for _, voter := range shard.voters {
-				for _, bin := range storeBins[voter] {
-					replicaCounts[bin]++
-					if lead := replicaCounts[bin] - replicaCounts[best]; lead > 0 || (lead == 0 && a.deviations[bin].computeSum() < a.deviations[best].computeSum()) {
-						best = bin
-					}
+	for _, shard := range a.listSpans() {
+		replicaCounts := map[int]int{}
+		for _, voter := range segments[shard.low].shard.voters {
+			for _, bin := range storeBins[voter] {
+				replicaCounts[bin]++
+				isEmptier := a.deviations[bin].computeSum() < a.deviations[best].computeSum()
+				if lead := replicaCounts[bin] - replicaCounts[best]; lead > 0 || (lead == 0 && isEmptier) {
+					best = bin
 				}
 			}
 		}
-		a.appendSegment(best)
+		a.assignSpan(span{shard.low, shard.high, best})
 	}
 	return a
 }
 
-func (s *Survey) balanceCopysets(a *assignment, sets []copyset) *assignment {
-	isCheap := s.computeStoreMean(dimensionBytes) <= maxRestripeStoreBytes || slices.Min(a.bins) == slices.Max(a.bins)
+func (s *Survey) balanceCopysets(segments []segment, sets []copyset) *assignment {
+	a := s.assignNearestCopysets(segments, sets)
+	isCheap := s.computeStoreMean(dimensionBytes) <= maxRestripeStoreBytes || len(s.listPresentCopysets()) == 1
 	if excess := a.sumExcess(); isCheap && excess > max(1, restripeFraction*s.normalize(s.total).computeSum()) {
-		stripeCount := max(1, initialSpanFactor*float64(s.targetShardCount)/float64(len(sets)))
 		// A hot row is an excess in any assignment.
-		if striped := stripeSegments(a.segments, sets, stripeCount); striped.sumExcess() < excess-restripeFraction*excess {
+		if striped := s.stripeSegments(segments, sets); striped.sumExcess() < (1-restripeFraction)*excess {
 			a = striped
 		}
 	}
-	a.balanceBins(s.scaleShardCount(initialSpanFactor), s.getSpanLimit(maxSpanFactor))
-	return a
+	maxSpanCount, mergeLoad := s.getSpanLimit(maxSpanFactor), mergeLoadFraction*s.getSplitLoad()
+	balanced := a.balanceBins(maxSpanCount)
+	if spanCount := len(balanced.listSpans()); spanCount >= maxSpanCount {
+		// A merge stops both shards, so there is none without a surplus or a need.
+		joined := a.joinSpans(s.scaleShardCount(reducedSpanFactor), mergeLoad).balanceBins(maxSpanCount)
+		if spanCount > s.getMaxShardCount() || joined.improves(balanced) {
+			return joined
+		}
+	}
+	return balanced
 }
 
 // assignLeaders returns an assignment to indexes of stores, which expects each copyset's load
-// to be divided equally. Rows keep their leader if it may lead them.
+// to be divided by their capacities. A span keeps a leader of its rows if that may lead it.
 func (s *Survey) assignLeaders(replicas *assignment, sets []copyset) *assignment {
 	candidates := make([][]int, len(sets))
-	for bin, set := range sets {
-		for _, store := range s.listLeaderCandidates(set.stores) {
-			candidates[bin] = append(candidates[bin], int(store))
-		}
-	}
 	a := &assignment{
-		segments: slices.Clone(replicas.segments), deviations: make([]vector, len(s.stores)),
-		listCandidates: func(index int) []int { return candidates[replicas.bins[index]] },
+		segments: slices.Clone(replicas.segments), deviations: make([]vector, len(s.stores)), stepCost: transferCost,
+		listCandidates: func(index int) []int { return candidates[replicas.segments[index].bin] },
 		listStores:     func(bin int) []storeIndex { return []storeIndex{storeIndex(bin)} },
 	}
+	// A weight becomes the cost that the leader has beyond a follower, in multiples of a store's tolerance.
+	loadFactor := (1 - followerCost) * float64(s.replicaCount) / s.getCostPerLoad()
+	setWeights, replicaLoads := make([]vector, len(sets)), make([]float64, len(s.stores))
 	for i := range a.segments {
 		current := &a.segments[i]
-		// A store leads one in replicaCount of its rows, so its tolerance is that much less.
-		current.weight = vector{dimensionLoad: current.weight[dimensionLoad] * float64(s.replicaCount)}
-		current.isPinned = current.isPinned || i == 0 || replicas.bins[i] != replicas.bins[i-1]
-		stores := a.listCandidates(i)
-		switch leader := int(current.shard.leader); {
-		case slices.Contains(stores, leader):
-			a.appendSegment(leader)
-		case !current.isPinned:
-			a.appendSegment(a.bins[i-1])
-		default:
-			a.appendSegment(slices.MinFunc(stores, func(x, y int) int { return slices.Compare(a.deviations[x][:], a.deviations[y][:]) }))
+		current.weight = current.weight.scaleByKind(loadFactor, 0)
+		setWeights[current.bin] = setWeights[current.bin].addScaled(1, current.weight)
+		for _, store := range sets[current.bin].stores {
+			replicaLoads[store] += current.weight[dimensionLoad]
 		}
-		for _, store := range stores {
-			a.deviations[store] = a.deviations[store].addScaled(-1/float64(len(stores)), current.weight)
+	}
+	for bin, set := range sets {
+		for position, share := range s.computeLeaderShares(set.stores, replicaLoads) {
+			if store := set.stores[position]; share > 0 {
+				candidates[bin] = append(candidates[bin], int(store))
+				a.deviations[store] = a.deviations[store].addScaled(-share, setWeights[bin])
+			}
 		}
+	}
+	var movedSpans []span
+	for _, current := range replicas.listSpans() {
+		parts := a.segments[current.low:current.high]
+		mayLead := func(part segment) bool { return slices.Contains(candidates[current.bin], int(part.leader)) }
+		if index := slices.IndexFunc(parts, mayLead); index >= 0 {
+			a.assignSpan(span{current.low, current.high, int(parts[index].leader)})
+		} else {
+			movedSpans = append(movedSpans, current)
+		}
+	}
+	for _, current := range movedSpans {
+		weight := a.sumSpan(current)
+		current.bin = slices.MinFunc(candidates[current.bin], func(x, y int) int {
+			return cmp.Compare(a.deviations[x].computeDotProduct(weight), a.deviations[y].computeDotProduct(weight))
+		})
+		a.assignSpan(current)
 	}
 	return a
 }
 
-// listShardStarts returns the start of segments, which have one leader, and the further
-// boundaries that keep each shard below the split load. It prefers the present ones.
-func (s *Survey) listShardStarts(segments []segment) (starts [][]byte) {
-	splitLoad := s.config.SplitLoad / s.tolerance[dimensionLoad]
-	for mergedLoad := math.Inf(1); len(segments) > 0; {
-		count := 1
-		for count < len(segments) && segments[count].shard == segments[0].shard {
-			count++
-		}
-		load := sumWeights(segments[:count])[dimensionLoad]
-		if mergedLoad += load; mergedLoad > mergeLoadFraction*splitLoad {
-			starts, mergedLoad = append(starts, segments[0].start), load
-		}
-		if load > splitLoad {
-			starts = append(starts, listEqualCuts(segments[:count], load/math.Ceil(load/(mergeLoadFraction*splitLoad)))...)
-		}
-		segments = segments[count:]
-	}
-	return starts
-}
+func (s *Survey) getSplitLoad() float64 { return s.config.SplitLoad / s.tolerance[dimensionLoad] }
 
-// listEqualCuts returns the rows that cut segments into pieces of about pieceLoad. No piece
-// has less than half of that, so a row that has most of the load yields fewer cuts, or none.
-func listEqualCuts(segments []segment, pieceLoad float64) (rows [][]byte) {
-	load, remainingLoad := 0.0, sumWeights(segments)[dimensionLoad]
-	for _, current := range segments {
-		weight := current.weight[dimensionLoad]
-		if load+weight/2 > pieceLoad && min(load, remainingLoad) >= pieceLoad/2 {
-			rows, load = append(rows, current.start), 0
+// splitLoadedSpans cuts each span above the split load into equal pieces below the merge load. No piece
+// has less than half of its part, so a row that has most of the load yields fewer pieces.
+func (s *Survey) splitLoadedSpans(a *assignment) {
+	for _, current := range a.listSpans() {
+		load, remainingLoad := 0.0, a.sumSpan(current)[dimensionLoad]
+		if remainingLoad <= s.getSplitLoad() {
+			continue
 		}
-		load, remainingLoad = load+weight, remainingLoad-weight
+		pieceLoad := remainingLoad / math.Ceil(remainingLoad/(mergeLoadFraction*s.getSplitLoad()))
+		for i := current.low; i < current.high; i++ {
+			weight := a.segments[i].weight[dimensionLoad]
+			if load+weight/2 > pieceLoad && min(load, remainingLoad) >= pieceLoad/2 {
+				a.segments[i].startsShard, load = true, 0
+			}
+			load, remainingLoad = load+weight, remainingLoad-weight
+		}
 	}
-	return rows
 }

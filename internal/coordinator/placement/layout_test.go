@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,7 +26,7 @@ func newEmptySimulator(t require.TestingT, seed uint64, storeCount, domainCount 
 // startFirstLoad creates the first shard, and loads it.
 func (s *simulator) startFirstLoad() {
 	s.createShards(1, s.chooseInitialStores)
-	s.requireIdle(time.Minute)
+	s.requireStable(time.Minute)
 	s.workload.setLoad(float64(len(s.stores))*testStoreLoad, firstLoadWeights)
 }
 
@@ -53,7 +54,7 @@ func (s *simulator) requireBalanced() {
 	q := s.measureQuality()
 	require.Less(s.t, max(q.loadPeak, q.bytePeak), 1.17, "%+v", q)
 	require.Less(s.t, q.leaderPeak, 1.3, "%+v", q)
-	require.LessOrEqual(s.t, q.shardsPerStore, 5.0, "%+v", q)
+	require.LessOrEqual(s.t, q.shardsPerStore, 5.3, "%+v", q)
 	require.LessOrEqual(s.t, q.maxPeerCount, 4, "%+v", q)
 }
 
@@ -71,7 +72,7 @@ func TestEmptyClusterSpreadsAtOnce(t *testing.T) {
 	runForStoreCounts(t, []int{3, 4, 5, 12, 24, 48, 400}, func(t *testing.T, storeCount int) {
 		s := newEmptySimulator(t, 1, storeCount, 0)
 		s.startFirstLoad()
-		for range 5 {
+		for deadline := s.getTime().Add(15 * time.Second); s.layoutCount == 0 && s.getTime().Before(deadline); {
 			s.runRound()
 		}
 		require.Equal(t, 1, s.layoutCount)
@@ -101,6 +102,7 @@ func TestStartupRequestsDoNotDelayTheFirstLayout(t *testing.T) {
 func TestThreeStoresUseFewShards(t *testing.T) {
 	s := newCrawlingSimulator(t, 1, 3, 0)
 	require.LessOrEqual(t, len(s.shards), 5)
+	s.machines = slices.Repeat([]machine{{speed: 100}}, 3)
 	s.workload.setLoad(6*s.planner.config.SplitLoad, steadyCrawlWeights)
 	s.runToConvergence()
 	for i := range s.shards {
@@ -114,13 +116,13 @@ func TestNothingMovesUnderSteadyPausedOrResumedLoad(t *testing.T) {
 	runForStoreCounts(t, []int{3, 4, 12, 24, 48}, func(t *testing.T, storeCount int) {
 		s := newCrawlingSimulator(t, 1, storeCount, 0)
 		s.requireBalanced()
-		s.requireIdle(15 * time.Minute)
+		s.requireStable(15 * time.Minute)
 		// A few queries of one range continue.
 		s.workload.setLoad(0, steadyCrawlWeights)
 		s.workload.addLoad(200, 0, 100)
-		s.requireIdle(15 * time.Minute)
+		s.requireStable(15 * time.Minute)
 		s.startSteadyCrawl()
-		s.requireIdle(15 * time.Minute)
+		s.requireStable(15 * time.Minute)
 	})
 }
 
@@ -137,16 +139,16 @@ func TestLightLoadAndFewBytesAreNotRebalanced(t *testing.T) {
 	require.Zero(t, s.movedBytes)
 }
 
-func TestBurstMovesNoData(t *testing.T) {
+func TestBurstMovesLittleData(t *testing.T) {
 	s := newCrawlingSimulator(t, 1, 12, 0)
 	s.workload.addLoad(testStoreLoad, 0, 100)
 	s.runFor(time.Minute)
 	s.startSteadyCrawl()
 	s.runToConvergence()
-	require.Zero(t, s.movedBytes)
+	require.Less(t, s.getMovedStoreCount(), 0.05)
 }
 
-func TestBacklogAfterOutageCausesNoLayout(t *testing.T) {
+func TestBacklogAfterOutageMovesLittleData(t *testing.T) {
 	s := newCrawlingSimulator(t, 1, 12, 3)
 	setZoneState := func(state StoreState) {
 		for index := 0; index < len(s.stores); index += 3 {
@@ -158,7 +160,7 @@ func TestBacklogAfterOutageCausesNoLayout(t *testing.T) {
 	setZoneState(StoreLive)
 	s.workload.addLoad(4*testStoreLoad, len(s.workload.rows)-100, 100)
 	s.runFor(time.Minute)
-	require.Zero(t, s.layoutCount)
+	require.Less(t, s.getMovedStoreCount(), 0.05)
 }
 
 func TestLastingHotRangeMovesInSmallPieces(t *testing.T) {

@@ -8,14 +8,14 @@ import (
 const (
 	// A shard is hot from minHotLoad rows per second.
 	minHotLoad = 10
-	// A hot shard's leader moves only if, not counting that shard, its store is
-	// busier than the target by both of these fractions: of the mean load of a
-	// store, and of the shard's own load. They keep noise from moving leaders.
+	// A hot shard's leader moves only if the target, with that shard, is less busy than
+	// the source was by both of these fractions: of the mean load that a store leads, and
+	// of the shard's own load. They keep noise from moving leaders.
 	storeLoadMargin = 0.2
-	shardLoadMargin = 0.5
+	shardLoadMargin = 0.25
 )
 
-// leaderBalancer spreads the leaders of hot shards by load, and those of the
+// leaderBalancer spreads the leaders of hot shards by capacity, and those of the
 // other shards by count. The load step ignores the other shards and the count
 // step leaves hot shards alone, so neither can undo the other.
 type leaderBalancer struct {
@@ -44,10 +44,11 @@ func (p *round) planLeaderBalance(includesLiveStores bool) {
 		}
 	}
 	b.balanceHotShards(storeLoadMargin * totalLoad / float64(len(p.liveStores)))
+	getCount := func(store storeIndex) float64 { return b.counts[store] }
 	countTolerance := float64(computeTolerance(int64(len(p.shards)), len(p.liveStores)))
 	for i := range p.shards {
 		if s := &p.shards[i]; !s.isHot() {
-			b.moveLeader(s, b.chooseLeader(s, b.counts, countTolerance))
+			b.moveLeader(s, b.chooseLeader(s, getCount, countTolerance))
 		}
 	}
 }
@@ -56,7 +57,14 @@ func (p *round) planLeaderBalance(includesLiveStores bool) {
 // the remaining differences.
 func (b *leaderBalancer) balanceHotShards(minMargin float64) {
 	chooseByLoad := func(s *shardView) storeIndex {
-		return b.chooseLeader(s, b.excesses, s.Load+max(minMargin, shardLoadMargin*s.Load))
+		// This is the excess utilization of store if it leads s.
+		computeExcess := func(store storeIndex) float64 {
+			if store == s.leader {
+				return b.excesses[store] / b.stores[store].capacity
+			}
+			return (b.excesses[store] + s.Load) / b.stores[store].capacity
+		}
+		return b.chooseLeader(s, computeExcess, max(minMargin, shardLoadMargin*s.Load))
 	}
 	var candidates []*shardView
 	for i := range b.shards {
@@ -80,17 +88,18 @@ func (b *leaderBalancer) addLeader(s *shardView, sign float64) {
 	}
 }
 
-// chooseLeader returns the voter of s that may lead and has the lowest value in
-// totals, provided that the leader may not lead or its value is higher by more
+// chooseLeader returns the voter of s that may lead and has the lowest value of
+// measure, provided that the leader may not lead or its value is higher by more
 // than tolerance. Otherwise it returns noStore.
-func (b *leaderBalancer) chooseLeader(s *shardView, totals []float64, tolerance float64) storeIndex {
+func (b *leaderBalancer) chooseLeader(s *shardView, measure func(storeIndex) float64, tolerance float64) storeIndex {
 	if s.occupied || s.leader == noStore || (b.stores[s.leader].mayLead() && (!b.includesLiveStores || s.IsLoadUnknown)) {
 		return noStore
 	}
 	best, mustMove := noStore, !b.stores[s.leader].mayLead()
 	for _, voter := range s.voters {
-		improvesBalance := totals[s.leader]-totals[voter] > tolerance && b.stores[voter].isBalancingTarget()
-		if (mustMove || improvesBalance) && b.stores[voter].mayLead() && (best == noStore || totals[voter] < totals[best]) {
+		improvesBalance := measure(s.leader)-measure(voter) > tolerance && b.stores[voter].isBalancingTarget()
+		isCandidate := (mustMove || improvesBalance) && b.stores[voter].mayLead()
+		if isCandidate && (best == noStore || measure(voter) < measure(best)) {
 			best = voter
 		}
 	}
@@ -113,31 +122,16 @@ func (p *round) planTransfer(s *shardView, to storeIndex) {
 	}
 }
 
-// computeLeaderExcesses returns the load that each store leads, minus an equal part of
-// every shard that it may lead.
+// computeLeaderExcesses returns the load that each store leads, minus its share of every hot shard.
 func (p *round) computeLeaderExcesses() []float64 {
-	excesses := make([]float64, len(p.stores))
+	excesses, replicaLoads := make([]float64, len(p.stores)), p.sumReplicaLoads()
 	for i := range p.shards {
 		if s := &p.shards[i]; s.isHot() && s.leader != noStore {
 			excesses[s.leader] += s.Load
-			candidates := p.listLeaderCandidates(s.voters)
-			for _, store := range candidates {
-				excesses[store] -= s.Load / float64(len(candidates))
+			for position, share := range p.computeLeaderShares(s.voters, replicaLoads) {
+				excesses[s.voters[position]] -= share * s.Load
 			}
 		}
 	}
 	return excesses
-}
-
-// listLeaderCandidates returns those of voters that may lead, or all if none may.
-func (p *round) listLeaderCandidates(voters []storeIndex) (candidates []storeIndex) {
-	for _, voter := range voters {
-		if p.stores[voter].mayLead() {
-			candidates = append(candidates, voter)
-		}
-	}
-	if candidates == nil {
-		return voters
-	}
-	return candidates
 }

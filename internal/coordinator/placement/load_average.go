@@ -21,9 +21,9 @@ type loadAverage struct {
 // starts empty, and over pauses of the cluster's load.
 type loadAverages map[shardEpoch]loadAverage
 
-// update adds a measurement, and returns a copy of shards with the average loads. isPaused
-// and isNew report a total far below and far above the average.
-func (a *loadAverages) update(shards []Shard) (averaged []Shard, isPaused, isNew bool) {
+// update adds a measurement, and returns a copy of shards with the average loads. isNew
+// reports a total far above the average.
+func (a *loadAverages) update(shards []Shard) (averaged []Shard, isNew bool) {
 	isMeasured := func(s *Shard) bool { return s.Leader != 0 && !s.IsLoadUnknown }
 	var measuredTotal, averageTotal float64
 	for i := range shards {
@@ -56,7 +56,7 @@ func (a *loadAverages) update(shards []Shard) (averaged []Shard, isPaused, isNew
 		}
 	}
 	*a = next
-	return averaged, activity < 1, isNew
+	return averaged, isNew
 }
 
 // restart makes the next measurements replace the averages, unless the load has paused.

@@ -18,7 +18,9 @@ const (
 	// maxOptionalMoveCost applies to all other moves, and leaves room for repair.
 	maxOptionalMoveCost  = 2 * fullMoveCost
 	maxTransfersPerStore = 32
-	maxMergesPerStore    = 4
+	// A split or a merge costs as much as a move. It flushes its shard on all voters, and stops it until the
+	// second, smaller flush has ended. So that must not wait for the flushes of other large shards.
+	maxRangeChangeCost = 4
 )
 
 // ChooseInitialStores returns replicaCount live stores for the first shard,
@@ -42,11 +44,11 @@ func ChooseInitialStores(stores []Store, replicaCount int) []uint64 {
 
 // planOperations plans for repair, drain, disk space and failure-domain diversity, in that
 // order, and then for target, which may be nil. It reports whether target is reached.
-func (p *round) planOperations(target layout, operationLimit int, balancesLeaders bool) (isReached bool) {
+func (p *round) planOperations(target layout) (isReached bool) {
 	p.planRepairs()
 	p.planDiskRelief()
 	p.planDiversity()
-	isReached = target == nil || p.planLayout(target, operationLimit)
-	p.planLeaderBalance(balancesLeaders)
+	isReached = target == nil || p.planLayout(target)
+	p.planLeaderBalance(false)
 	return isReached
 }

@@ -98,7 +98,7 @@ func TestChooseInitialStores(t *testing.T) {
 func TestLayoutOutlastsReorderingOfStores(t *testing.T) {
 	planner, stores, shards := newTestPlanner(3), newStores("llll"), []Shard{newShard(1, 1, 2, 3)}
 	planner.Plan(time.Unix(0, 0), stores, shards, nil)
-	planner.target, planner.operationLimit = layout{{stores: []uint64{1, 2, 4}, leader: 1}}, 1
+	planner.target = layout{{stores: []uint64{1, 2, 4}, leader: 1}}
 	slices.Reverse(stores)
 	operations, _ := planner.Plan(time.Unix(1, 0), stores, shards, nil)
 	require.Equal(t, []Operation{{Kind: Relocate, Shard: 1, Moves: []Move{{From: 3, To: 4}}}}, operations)

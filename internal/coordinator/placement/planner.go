@@ -8,33 +8,32 @@ import (
 )
 
 const (
-	// minImbalanceDuration lets the first load reach all its tables before it is sampled.
-	// It doubles with each layout that left an imbalance, such as that of one hot row, up
-	// to maxBackoffExponent times.
-	minImbalanceDuration = 1500 * time.Millisecond
-	maxBackoffExponent   = 5
-	// An imbalance just above the tolerance must last as long as a store's bytes take at
-	// correctionBytesPerSecond, within these bounds: the more a correction costs, the less
-	// a burst may cause it. Even a small one doubles the p99 freshness for seconds, so the
-	// longest delay applies from 300 MiB on. A greater imbalance divides it by its square.
-	// Between used stores with data it divides by at most maxDelayDivisor, since the backlog
-	// after an outage, or an export, loads the stores very unevenly for a minute.
-	maxDelayDivisor          = 4
-	correctionBytesPerSecond = 512 << 10
-	minCorrectionDelay       = 20 * time.Second
-	maxCorrectionDelay       = 10 * time.Minute
+	// An imbalance just above the tolerance must last for correctionDelay before the shards are sampled.
+	// A greater one divides that by its square.
+	correctionDelay = time.Minute
+	// Transfers correct many imbalances of the cost, so those shorten the delay less than one of the replicas.
+	costImbalanceWeight = 0.75
+	// minSurveyInterval lets the first load reach all its tables before it is sampled. It doubles with each
+	// survey that left an imbalance, such as that of one hot row, up to maxBackoffExponent times.
+	minSurveyInterval  = 1500 * time.Millisecond
+	maxBackoffExponent = 5
+	// A layout may copy copyBytesPerSecond to each store for each second that an imbalance has lasted, times
+	// that imbalance up to maxBudgetFactor. So a burst moves only small ranges, and a correction never takes
+	// much longer than the imbalance already has.
+	copyBytesPerSecond = 16 << 20
+	maxBudgetFactor    = 4
+	// An imbalance is permanent after maxBudgetDuration, and has no budget then. That of an empty store is
+	// permanent once no further store has been added for maxEmptyStoreDuration.
+	maxBudgetDuration     = 10 * time.Minute
+	maxEmptyStoreDuration = 30 * time.Second
 	// A load that decides the layout must first have touched minSampledStoreLoad rows for each
-	// store, of which about 50 are sampled. So the requests of starting processes cause none.
+	// store, of which about 50 are sampled.
 	minSampledStoreLoad = 1600
-	// A pause of the load freezes the noise in the averages, so up to pausedImbalance is then tolerated.
-	pausedImbalance = 1.5
 	// Moves and merges wait for a slow store, so while there is one, only a severeImbalance is
 	// corrected. That may be why the store is slow.
 	severeImbalance = 3
-	// Each operation delays the large transactions, so a mere correction runs only
-	// minOperationLimit at once, and one more for each storesPerOperation stores.
-	minOperationLimit  = 2
-	storesPerOperation = 50
+	// Averages over less than minAverageDuration are too noisy to move leaders.
+	minAverageDuration = 4 * time.Second
 	// stallTimeout abandons a layout for which nothing can be planned, as when a target has
 	// no space. It outlasts an election.
 	stallTimeout = 10 * time.Second
@@ -45,8 +44,6 @@ type Config struct {
 	ReplicaCount int
 	// SplitLoad is the most rows per second of one shard, even in a balanced cluster.
 	SplitLoad float64
-	// BusyLoad is the load of a store's replicas from which a small imbalance is corrected too.
-	BusyLoad float64
 	// MergeDelay is how long a surplus of shards or of peers is left alone.
 	MergeDelay time.Duration
 }
@@ -54,33 +51,34 @@ type Config struct {
 // Planner plans the operations of one cluster. All its state can be lost: a new Planner
 // continues from the shards as they are. It is deterministic, and not safe for concurrent use.
 type Planner struct {
-	config Config
-	loads  loadAverages
+	config     Config
+	loads      loadAverages
+	capacities capacityEstimator
+	storeLoads map[uint64]StoreLoad
 	// memberIDs has the stores that were live or suspect in the last round.
 	memberIDs []uint64
 	// target is the layout in progress, or nil.
 	target layout
-	// operationLimit bounds the running operations to which those for target are added.
-	operationLimit int
+	// isOverBudget means that target is not the best layout, so the imbalance continues.
+	isOverBudget bool
 	// targetLoad is the total load for which target was made.
 	targetLoad float64
-	// severeTime is when the load was last new, or a first layout was about to correct a severe
-	// imbalance. Transfers pause then, since a survey waits until no operation runs.
-	severeTime time.Time
-	// These are the last times at which an operation was running, the stores were balanced,
-	// and there was no surplus of shards or peers.
-	activeTime, balancedTime, compactTime time.Time
+	// These are the last times at which an operation was running, the shards were sampled, the
+	// stores were balanced, and there was no surplus of shards or peers.
+	activeTime, surveyTime, balancedTime, compactTime time.Time
+	// restartTime is when the averages of the loads last started anew.
+	restartTime time.Time
 	// attemptCount counts the surveys since the stores were last balanced.
 	attemptCount int
-	// forecastDeadline is zero unless the layout of a forecast awaits its load.
+	// forecast is nil unless its layout is due or in progress. It is dropped at forecastDeadline.
+	forecast         *Sample
 	forecastDeadline time.Time
-	// maxPresplitID is the greatest shard ID at the last layout for a table that was split in advance.
-	// Shards are spread only once, since a later layout for the load may gather some.
-	maxPresplitID uint64
 }
 
 // NewPlanner returns a Planner that has seen no load yet.
-func NewPlanner(config Config) *Planner { return &Planner{config: config} }
+func NewPlanner(config Config) *Planner {
+	return &Planner{config: config, capacities: capacityEstimator{}}
+}
 
 // Plan returns the operations to start now, most urgent first. It expects about two calls
 // a second. shards is in key order, and running lists the operations that have been started
@@ -90,42 +88,72 @@ func NewPlanner(config Config) *Planner { return &Planner{config: config} }
 // Plan returns at most one operation per shard, and none for a shard that is Busy, is named
 // by running or lacks a quorum. It never gives a replica or a leader to a store that is not
 // live. It does not modify its arguments.
-func (p *Planner) Plan(now time.Time, stores []Store, shards []Shard, running []Operation) (operations []Operation, survey *Survey) {
-	shards, isPaused, isNewLoad := p.loads.update(p.omitPartialLoad(now, shards))
+func (p *Planner) Plan(now time.Time, stores []Store, shards []Shard, running []Operation) ([]Operation, *Survey) {
+	shards, isNewLoad := p.loads.update(shards)
 	// While a layout is in progress, shards have no load or are new, so the averages understate it.
 	isNewLoad = isNewLoad && (p.target == nil || sumLoads(shards) > newLoadFactor*newLoadFactor*p.targetLoad)
-	if isNewLoad {
-		p.severeTime = now
-	}
 	// A layout and its backoff belong to the stores and the load for which it was made.
 	if memberIDs := listMemberIDs(stores); isNewLoad || !slices.Equal(memberIDs, p.memberIDs) {
 		p.memberIDs, p.target, p.attemptCount = memberIDs, nil, 0
 		p.balancedTime, p.compactTime = now, now
 	}
+	if isNewLoad {
+		p.capacities.restartCores()
+		p.restartTime = now
+	}
+	if p.target == nil && now.After(p.forecastDeadline) {
+		p.forecast = nil
+	}
 	r := newRound(stores, shards, running, p.config.ReplicaCount)
 	if len(r.liveStores) == 0 {
 		return nil, nil
 	}
-	isReached := r.planOperations(p.target, p.operationLimit-len(running), p.target == nil && now.Sub(p.severeTime) > minImbalanceDuration)
+	isRunning := func(kind Kind) bool {
+		return slices.ContainsFunc(running, func(operation Operation) bool { return operation.Kind == kind })
+	}
+	p.capacities.update(r, stores, p.target == nil && !isRunning(MoveReplica))
+	isReached := r.planOperations(p.target)
 	isActive := len(running)+len(r.operations) > 0
 	if isActive {
 		p.activeTime = now
 	}
+	var survey *Survey
 	switch {
 	case p.target != nil:
 		if !isActive && (isReached || now.Sub(p.activeTime) >= stallTimeout) {
-			// The averages cover different periods, in which the operations disturbed the load.
-			p.loads.restart()
-			p.target, p.balancedTime, p.compactTime = nil, now, now
+			p.endLayout(now)
 		}
+	case !isActive && r.isSettled() && p.forecast != nil:
+		p.setForecastLayout(now, r)
 	case !isActive && r.isSettled():
-		survey = p.checkBalance(now, r, isPaused)
-	case slices.ContainsFunc(r.stores, func(store storeView) bool { return store.state == StoreSuspect && store.replicaCount > 0 }):
+		survey = p.checkBalance(now, r)
+	case slices.ContainsFunc(r.stores, func(store storeView) bool { return store.isSuspectVoter() }):
 		// An outage is no part of the time for which an imbalance has lasted.
 		p.balancedTime, p.compactTime = now, now
 	}
+	// Transfers run in waves, since a survey waits until no operation runs.
+	isLayoutDue := p.target != nil || p.forecast != nil || survey != nil
+	if !isLayoutDue && !isRunning(TransferLeader) && now.Sub(p.restartTime) >= minAverageDuration {
+		r.planLeaderBalance(true)
+	}
 	return r.operations, survey
 }
+
+func (p *Planner) endLayout(now time.Time) {
+	p.target, p.forecast, p.compactTime = nil, nil, now
+	if p.activeTime.After(p.surveyTime) {
+		// The averages cover different periods, in which the operations disturbed the load.
+		p.loads.restart()
+		p.restartTime = now
+	}
+	if !p.isOverBudget {
+		p.balancedTime = now
+	}
+}
+
+// ListStoreLoads returns the loads of the live stores by store ID, as they were when no operation last ran.
+// The map is never modified.
+func (p *Planner) ListStoreLoads() map[uint64]StoreLoad { return p.storeLoads }
 
 func sumLoads(shards []Shard) (load float64) {
 	for i := range shards {
@@ -146,60 +174,56 @@ func listMemberIDs(stores []Store) (ids []uint64) {
 }
 
 // checkBalance returns a survey if a new layout is due.
-func (p *Planner) checkBalance(now time.Time, r *round, isPaused bool) *Survey {
-	s := newSurvey(r, p.config, isPaused)
-	replicaImbalance, leaderImbalance := s.computeReplicaImbalance(), s.computeLeaderImbalance()
-	imbalance := max(replicaImbalance, leaderImbalance)
-	isCostly := !s.hasUnusedStore && len(r.liveStores) > r.replicaCount && s.computeStoreMean(dimensionBytes) >= minBytesTolerance
+func (p *Planner) checkBalance(now time.Time, r *round) *Survey {
+	s := newSurvey(r, p.config)
+	p.storeLoads = s.listStoreLoads()
+	replicaImbalance, costImbalance := s.computeReplicaImbalance(), s.computeCostImbalance(p.storeLoads)
+	imbalance := max(replicaImbalance, costImbalance)
 	hasSlowStore := slices.ContainsFunc(r.stores, func(store storeView) bool {
 		return (store.isSlow || store.isBalancingSuspended) && store.replicaCount > 0
 	})
-	if isCostly && !hasSlowStore {
-		if target, maxID := s.computePresplitLayout(p.maxPresplitID); target != nil {
-			s.Cause, s.singleMoveLayout = "a table was split in advance", target
-			p.maxPresplitID, p.activeTime, p.operationLimit = maxID, now, math.MaxInt
-			return s
-		}
-	}
-	if replicaImbalance >= severeImbalance && p.attemptCount == 0 && !isPaused && !isCostly {
-		p.severeTime = now
-	}
-	if replicaImbalance > 1 && p.attemptCount == 0 && s.hasLargeStores && !s.hasSurplusShards() {
-		s.singleMoveLayout = s.computeSingleMoveLayout()
-	}
-	isDegraded := s.singleMoveLayout == nil && replicaImbalance < severeImbalance && hasSlowStore
-	if imbalance <= 1 || (isPaused && imbalance <= pausedImbalance) || isDegraded {
+	isDegraded := hasSlowStore && replicaImbalance < severeImbalance && !s.needsSingleMoves()
+	if imbalance <= 1 || isDegraded {
 		p.balancedTime, p.attemptCount = now, 0
 	}
 	if isDegraded || (!s.hasSurplusShards() && !s.hasSurplusPeers()) {
 		p.compactTime = now
 	}
-	correctionSeconds := min(max(s.computeStoreMean(dimensionBytes)/correctionBytesPerSecond, minCorrectionDelay.Seconds()), maxCorrectionDelay.Seconds())
-	divisor := math.Pow(max(imbalance, 1), 2)
-	if isCostly {
-		divisor = min(divisor, maxDelayDivisor)
-	}
-	delay := max(minImbalanceDuration<<min(p.attemptCount, maxBackoffExponent), time.Duration(correctionSeconds/divisor*float64(time.Second)))
-	if weights := s.normalize(s.total); weights[dimensionLoad] > weights.computeSum()/2 {
-		delay = max(delay, time.Duration(minSampledStoreLoad*float64(len(r.liveStores))/s.total[dimensionLoad]*float64(time.Second)))
-	}
-	isSurplusDue := now.Sub(p.compactTime) >= p.config.MergeDelay
-	if !isSurplusDue && now.Sub(p.balancedTime) < delay {
+	duration, isSurplusDue := now.Sub(p.balancedTime), now.Sub(p.compactTime) >= p.config.MergeDelay
+	interval := minSurveyInterval << min(p.attemptCount, maxBackoffExponent)
+	delay := s.computeDelay(max(replicaImbalance, costImbalanceWeight*costImbalance))
+	if !isSurplusDue && (min(duration, now.Sub(p.surveyTime)) < interval || duration < delay) {
 		return nil
 	}
-	s.Cause = fmt.Sprintf("replica imbalance %.1f, leader imbalance %.1f, surplus of shards or peers %t", replicaImbalance, leaderImbalance, isSurplusDue)
-	s.movesReplicas = isSurplusDue || replicaImbalance > 1
-	p.activeTime, p.balancedTime, p.compactTime = now, now, now
-	p.attemptCount++
-	if p.operationLimit = minOperationLimit + len(r.liveStores)/storesPerOperation; s.hasUnusedStore || isSurplusDue {
-		p.operationLimit = math.MaxInt
+	s.copyBudget = copyBytesPerSecond * duration.Seconds() * min(imbalance, maxBudgetFactor)
+	if isSurplusDue || duration >= maxBudgetDuration || (s.hasEmptyStore && duration >= maxEmptyStoreDuration) {
+		s.copyBudget = math.Inf(1)
 	}
+	// Large stores have many copysets from single moves, which are too costly to regroup for a mere imbalance.
+	s.regroupsStores = isSurplusDue || (replicaImbalance > 1 && (s.hasEmptyStore || !s.hasLargeStores))
+	s.Cause = fmt.Sprintf("replica imbalance %.1f, CPU imbalance %.1f, surplus of shards or peers %t",
+		replicaImbalance, costImbalance, isSurplusDue)
+	p.activeTime, p.surveyTime, p.compactTime = now, now, now
+	p.attemptCount++
 	return s
+}
+
+// computeDelay returns how long imbalance must last before the shards are sampled.
+func (s *Survey) computeDelay(imbalance float64) time.Duration {
+	seconds := correctionDelay.Seconds() / math.Pow(max(imbalance, 1), 2)
+	if weights := s.normalize(s.total); weights[dimensionLoad] > weights.computeSum()/2 {
+		seconds = max(seconds, minSampledStoreLoad*float64(len(s.liveStores))/s.total[dimensionLoad])
+	}
+	return time.Duration(seconds * float64(time.Second))
 }
 
 // SetLayout computes the layout toward which the next calls of Plan work, and returns its
 // number of shards. samples has one element for each shard of the call that returned survey.
 func (p *Planner) SetLayout(survey *Survey, samples []Sample) (shardCount int) {
-	p.target, p.targetLoad = survey.computeLayout(samples), survey.total[dimensionLoad]
+	p.target, p.isOverBudget = survey.chooseLayout(survey.listSegments(samples))
+	p.targetLoad = survey.total[dimensionLoad]
+	if p.isOverBudget {
+		survey.Cause += "; a full correction would copy too much yet"
+	}
 	return len(p.target)
 }

@@ -60,10 +60,10 @@ func TestTableThatIsSplitInAdvanceSpreadsInClusterWithData(t *testing.T) {
 			s.workload.addLoad(load, first, rowCount)
 			s.runFor(45 * time.Second)
 			require.LessOrEqual(t, s.countPresplitReplicas(first, rowCount), shardCount/3)
-			require.Zero(t, s.movedBytes)
+			require.Less(t, s.getMovedStoreCount(), 0.01)
 			s.runToConvergence()
 			s.checkFinalPlacement()
-			s.requireIdle(15 * time.Minute)
+			s.requireStable(15 * time.Minute)
 		})
 	}
 }

@@ -16,14 +16,13 @@ const (
 )
 
 // planLayout plans the next operation of each shard that differs from target: splits, then
-// moves, then merges, then a transfer, until the round has operationLimit operations.
-// It reports whether no shard differs.
-func (p *round) planLayout(target layout, operationLimit int) (isReached bool) {
+// moves, then merges, then a transfer. It reports whether no shard differs.
+func (p *round) planLayout(target layout) (isReached bool) {
 	isReached = true
 	for i := range p.shards {
 		s := &p.shards[i]
 		overlapping := target.listOverlapping(s.Shard)
-		if !s.settled || s.occupied || !p.followsPrevious(i) || len(p.operations) >= operationLimit {
+		if !s.settled || s.occupied || !p.followsPrevious(i) {
 			isReached = false
 			continue
 		}
@@ -36,7 +35,7 @@ func (p *round) planLayout(target layout, operationLimit int) (isReached bool) {
 		case p.isMergeDue(target, i+1):
 			p.planMerge(target, i)
 		case p.isMergeDue(target, i):
-		case s.leader != leader && p.stores[leader].isBalancingTarget() && (s.IsLoadUnknown || s.isHot() || overlapping[0].expectsLoad):
+		case s.leader != leader && p.stores[leader].isBalancingTarget():
 			p.planTransfer(s, leader)
 		default:
 			continue
@@ -64,7 +63,11 @@ func (l layout) listOverlapping(s *Shard) layout {
 // planSplit cuts s into overlapping. A small shard is first scattered in pieces of stride of them.
 func (p *round) planSplit(s *shardView, overlapping layout, stride int) {
 	// A voter that cannot apply the split has no replica of the new shard, and so cannot vote or confirm reads there.
-	if slices.ContainsFunc(s.voters, func(voter storeIndex) bool { return p.stores[voter].isDiskExhausted }) {
+	isBlocked := func(voter storeIndex) bool {
+		store := &p.stores[voter]
+		return store.isDiskExhausted || (s.SizeBytes >= moveCostBytes && store.rangeChangeCost >= maxRangeChangeCost)
+	}
+	if slices.ContainsFunc(s.voters, isBlocked) {
 		return
 	}
 	pieceCount := len(overlapping)
@@ -80,7 +83,8 @@ func (p *round) planSplit(s *shardView, overlapping layout, stride int) {
 	for piece := 1; piece < pieceCount; piece++ {
 		operation.Rows = append(operation.Rows, overlapping[piece*len(overlapping)/pieceCount].start)
 	}
-	s.occupied, p.operations = true, append(p.operations, operation)
+	p.applyRangeChange(s)
+	p.operations = append(p.operations, operation)
 }
 
 // listMoves returns the moves that take s to the stores of target. A replica stays in its
@@ -130,7 +134,7 @@ func (p *round) isMergeDue(target layout, index int) bool {
 func (p *round) planMerge(target layout, index int) {
 	left, right := &p.shards[index], &p.shards[index+1]
 	isBlocked := func(store storeIndex) bool {
-		return !right.hasReplica(store) || p.stores[store].isSlow || p.stores[store].mergeCount >= maxMergesPerStore
+		return !right.hasReplica(store) || p.stores[store].isSlow || p.stores[store].rangeChangeCost >= maxRangeChangeCost
 	}
 	if right.settled && !right.occupied && p.followsPrevious(index+1) && len(target.listOverlapping(right.Shard)) == 1 && !slices.ContainsFunc(left.voters, isBlocked) {
 		p.applyMerge(index)

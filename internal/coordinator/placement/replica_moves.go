@@ -28,12 +28,24 @@ type replicaMove struct {
 	gain       float64
 }
 
+// needsSingleMoves reports whether a large store's bytes are beyond the tolerance. Between disjoint
+// copysets, moving ranges corrects that without new peers.
+func (s *Survey) needsSingleMoves() bool {
+	isImbalanced := func(deviation vector) bool { return computeByteImbalance(deviation) > 1 }
+	return s.hasLargeStores && !s.hasSurplusShards() && slices.ContainsFunc(s.computeDeviations(), isImbalanced) &&
+		(s.hasEmptyStore || s.measurePeers(s.listPresentCopysets()) > float64(s.replicaCount-1))
+}
+
+func computeByteImbalance(deviation vector) float64 {
+	return deviation.scaleByKind(0, 1).computeImbalance()
+}
+
 // computeSingleMoveLayout returns nil if single moves leave an imbalance or a surplus of peers.
-// It needs no samples, and leaves the shards of slow stores alone.
+// It leaves the shards of slow stores alone.
 func (s *Survey) computeSingleMoveLayout() (target layout) {
 	m := replicaMover{Survey: s, deviations: s.computeDeviations(), moves: map[int]replicaMove{}}
 	for _, store := range s.liveStores {
-		if s.stores[store].isBalancingTarget() && m.deviations[store].computeImbalance() > 1 && !m.correctStore(store) {
+		if s.stores[store].isBalancingTarget() && computeByteImbalance(m.deviations[store]) > 1 && !m.correctStore(store) {
 			return nil
 		}
 	}
@@ -56,16 +68,16 @@ func (s *Survey) computeSingleMoveLayout() (target layout) {
 
 // correctStore reports whether store ends within the tolerance.
 func (m *replicaMover) correctStore(store storeIndex) bool {
-	for m.deviations[store].computeImbalance() > settledImbalance {
+	for computeByteImbalance(m.deviations[store]) > settledImbalance {
 		move := m.chooseMove(store)
 		if move.gain == 0 {
 			break
 		}
-		weight := m.normalize(m.shards[move.shardIndex].getWeight())
+		weight := m.normalize(m.shards[move.shardIndex].weight)
 		m.deviations[move.from], m.deviations[move.to] = m.deviations[move.from].addScaled(-1, weight), m.deviations[move.to].addScaled(1, weight)
 		m.moves[move.shardIndex] = move
 	}
-	return m.deviations[store].computeImbalance() <= 1
+	return computeByteImbalance(m.deviations[store]) <= 1
 }
 
 // chooseMove returns the best move into or out of store, or one without a gain.
@@ -82,7 +94,7 @@ func (m *replicaMover) chooseMove(store storeIndex) (best replicaMove) {
 		}
 		for _, from := range sources {
 			for _, to := range targets {
-				if gain := m.computeGain(shard, from, to); gain > max(best.gain, minGain) && !isExcluded(to) {
+				if gain := m.computeGain(shard, from, to); gain > best.gain && !isExcluded(to) {
 					best = replicaMove{index, from, to, gain}
 				}
 			}
@@ -93,7 +105,7 @@ func (m *replicaMover) chooseMove(store storeIndex) (best replicaMove) {
 
 // computeGain returns zero for a move that is not allowed.
 func (m *replicaMover) computeGain(shard *shardView, from, to storeIndex) float64 {
-	weight := m.normalize(shard.getWeight())
+	weight := m.normalize(shard.weight)
 	isHarmed := func(store storeIndex, sign float64) bool {
 		deviation := m.deviations[store]
 		return deviation.addScaled(sign, weight).computeImbalance() > max(deviation.computeImbalance(), maxSideEffectImbalance)
@@ -101,5 +113,6 @@ func (m *replicaMover) computeGain(shard *shardView, from, to storeIndex) float6
 	if shard.hasReplica(to) || m.countConflicts(shard, from, to) > m.countConflicts(shard, from, from) || isHarmed(from, -1) || isHarmed(to, 1) {
 		return 0
 	}
-	return computeStepGain(weight, m.deviations[from].addScaled(-1, m.deviations[to]))
+	gain, _ := computeStepGains(weight, m.deviations[from].addScaled(-1, m.deviations[to]))
+	return gain - minByteCost*weight[dimensionBytes]
 }

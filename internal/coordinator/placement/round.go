@@ -10,6 +10,9 @@ type storeIndex int32
 
 const noStore storeIndex = -1
 
+// unlimitedBytes is the spare space of a store without a limit.
+const unlimitedBytes = math.MaxInt64 / 2
+
 // storeView is a store as it will be once all running and planned operations end.
 type storeView struct {
 	id           uint64
@@ -19,13 +22,17 @@ type storeView struct {
 	spareBytes   int64
 	replicaCount int64
 	sizeBytes    int64
+	// capacity is relative to the mean live store.
+	capacity float64
 
-	isBalancingSuspended, isDiskExhausted bool
-	moveCost, transferCount, mergeCount   int
+	isBalancingSuspended, isDiskExhausted    bool
+	moveCost, transferCount, rangeChangeCost int
 }
 
 // isAvailable reports whether the store's voters count toward a quorum.
 func (s *storeView) isAvailable() bool { return s.state == StoreLive || s.state == StoreDraining }
+
+func (s *storeView) isSuspectVoter() bool { return s.state == StoreSuspect && s.replicaCount > 0 }
 
 func (s *storeView) mayLead() bool { return s.state == StoreLive && !s.isSlow }
 
@@ -44,6 +51,8 @@ type shardView struct {
 	healthy bool
 	// settled means healthy, with a leader, and as diverse as possible.
 	settled bool
+	// weight is set by a Survey.
+	weight vector
 }
 
 func (s *shardView) hasReplica(store storeIndex) bool {
@@ -64,6 +73,8 @@ type round struct {
 	// replicaTolerance is the difference in replica counts that is left alone.
 	replicaTolerance int64
 	hasLargeStores   bool
+	// utilization is the fraction of the live stores' cores that their load uses.
+	utilization float64
 	// peers is a lazily built matrix of the stores that share a shard.
 	peers      []bool
 	operations []Operation
@@ -108,7 +119,7 @@ func (p *round) addDomain() int {
 
 func (p *round) addStore(id uint64, state StoreState, domain int) storeIndex {
 	index := storeIndex(len(p.stores))
-	p.stores = append(p.stores, storeView{id: id, state: state, domain: domain, spareBytes: math.MaxInt64 / 2})
+	p.stores = append(p.stores, storeView{id: id, state: state, domain: domain, spareBytes: unlimitedBytes, capacity: 1})
 	p.storeIndexes[id] = index
 	if state == StoreLive {
 		p.liveStores = append(p.liveStores, index)
@@ -198,7 +209,7 @@ func (p *round) applyRunning(running []Operation) {
 		case MergeWithNext:
 			p.applyMerge(i)
 		case Split:
-			s.occupied = true
+			p.applyRangeChange(s)
 		case Relocate:
 			p.applyRelocation(s, operation.Moves)
 		}
@@ -272,13 +283,16 @@ func (p *round) applyTransfer(s *shardView, from, to storeIndex) {
 	}
 }
 
-func (p *round) applyMerge(left int) {
-	p.shards[left].occupied = true
-	if left+1 < len(p.shards) {
-		p.shards[left+1].occupied = true
+func (p *round) applyRangeChange(s *shardView) {
+	s.occupied = true
+	for _, store := range s.voters {
+		p.stores[store].rangeChangeCost += s.getMoveCost()
 	}
-	for _, store := range p.shards[left].voters {
-		p.stores[store].mergeCount++
+}
+
+func (p *round) applyMerge(left int) {
+	for i := left; i < min(left+2, len(p.shards)); i++ {
+		p.applyRangeChange(&p.shards[i])
 	}
 }
 

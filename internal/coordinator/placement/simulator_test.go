@@ -19,6 +19,7 @@ type simulator struct {
 	random       *rand.Rand
 	replicaCount int
 	stores       []Store // stores[i].ID == i+1
+	machines     []machine
 	shards       []Shard
 	running      []Operation
 	// failurePercent is the chance that an operation is abandoned at each step.
@@ -43,7 +44,7 @@ func newSimulator(t require.TestingT, seed uint64, replicaCount int) *simulator 
 }
 
 func newTestPlanner(replicaCount int) *Planner {
-	return NewPlanner(Config{ReplicaCount: replicaCount, SplitLoad: 300_000, BusyLoad: 2 * testStoreLoad, MergeDelay: 30 * time.Second})
+	return NewPlanner(Config{ReplicaCount: replicaCount, SplitLoad: 300_000, MergeDelay: 30 * time.Second})
 }
 
 // addStores adds count stores, round-robin over domainCount domains. With
@@ -54,7 +55,7 @@ func (s *simulator) addStores(count, domainCount int) {
 		if domainCount > 0 {
 			store.FailureDomain = fmt.Sprint("domain", i%domainCount)
 		}
-		s.stores = append(s.stores, store)
+		s.stores, s.machines = append(s.stores, store), append(s.machines, machine{speed: 1})
 	}
 }
 
@@ -141,16 +142,25 @@ func (s *simulator) electLeader(shard *Shard) {
 	}
 }
 
+func (s *simulator) drawNoise() float64 { return 1 + s.loadNoise*(2*s.random.Float64()-1) }
+
+func (s *simulator) getTime() time.Time {
+	return time.Unix(0, 0).Add(time.Duration(s.roundCount) * roundInterval)
+}
+
 // runRound plans, and advances about half of the operations by one step. It
 // reports whether any operation was running.
 func (s *simulator) runRound() bool {
 	s.roundCount++
 	for i := range s.shards {
 		s.electLeader(&s.shards[i])
-		s.workload.measureShard(&s.shards[i])
-		s.shards[i].Load *= 1 + s.loadNoise*(2*s.random.Float64()-1)
 	}
-	planned, survey := s.planner.Plan(time.Unix(0, 0).Add(time.Duration(s.roundCount)*roundInterval), s.stores, s.shards, s.running)
+	servedFraction := s.measureCPU()
+	for i := range s.shards {
+		s.workload.measureShard(&s.shards[i])
+		s.shards[i].Load *= servedFraction * s.drawNoise()
+	}
+	planned, survey := s.planner.Plan(s.getTime(), s.stores, s.shards, s.running)
 	if survey != nil {
 		samples := make([]Sample, len(s.shards))
 		for i := range samples {
@@ -176,7 +186,7 @@ func (s *simulator) runRound() bool {
 // and returns the time until the last one ended.
 func (s *simulator) runToConvergence() time.Duration {
 	s.failurePercent = 0
-	firstRound, activeRound, activeLayoutCount := s.roundCount, s.roundCount, s.layoutCount
+	firstRound, activeRound := s.roundCount, s.roundCount
 	for deadline := s.roundCount + 20_000; ; {
 		require.Less(s.t, s.roundCount, deadline, "no convergence; running %v", s.running)
 		if s.roundCount > activeRound+40 {
@@ -184,13 +194,14 @@ func (s *simulator) runToConvergence() time.Duration {
 			s.roundCount += 7
 		}
 		if s.runRound() {
-			activeRound, activeLayoutCount = s.roundCount, s.layoutCount
+			activeRound = s.roundCount
 		}
-		now := time.Unix(0, 0).Add(time.Duration(s.roundCount) * roundInterval)
-		isNothingDue := s.planner.attemptCount == 0 && s.planner.balancedTime.Equal(now) && s.planner.compactTime.Equal(now)
-		// Two layouts without an operation show an imbalance that cannot be corrected.
+		now := s.getTime()
+		// A layout without an operation also resets these times, unless it lacked the budget.
+		isNothingDue := s.planner.target == nil && s.planner.balancedTime.Equal(now) && s.planner.compactTime.Equal(now)
 		idleDuration := time.Duration(s.roundCount-activeRound) * roundInterval
-		if (isNothingDue && idleDuration > 30*time.Second) || s.layoutCount > activeLayoutCount+2 || now.Sub(s.planner.compactTime) > time.Minute && idleDuration > time.Minute {
+		isUnsettled := min(now.Sub(s.planner.compactTime), idleDuration) > time.Minute
+		if (isNothingDue && idleDuration > 30*time.Second) || isUnsettled {
 			return time.Duration(activeRound-firstRound) * roundInterval
 		}
 	}
@@ -202,11 +213,13 @@ func (s *simulator) runFor(duration time.Duration) {
 	}
 }
 
-// requireIdle requires that nothing is planned for duration.
-func (s *simulator) requireIdle(duration time.Duration) {
-	for range duration / roundInterval {
-		require.False(s.t, s.runRound(), "planned %v", s.running)
-	}
+// requireStable requires that nothing is planned for duration, apart from one transfer for every second store.
+func (s *simulator) requireStable(duration time.Duration) {
+	s.resetCounts()
+	s.runFor(duration)
+	require.LessOrEqual(s.t, s.plannedCounts[TransferLeader], len(s.stores)/2)
+	delete(s.plannedCounts, TransferLeader)
+	require.Empty(s.t, s.plannedCounts)
 }
 
 func (s *simulator) resetCounts() {

@@ -2,56 +2,28 @@ package placement
 
 import (
 	"bytes"
-	"math"
 	"slices"
+
+	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
 )
 
-// The dimensions are the quantities that are balanced between stores.
 const (
-	dimensionLoad = iota
-	dimensionBytes
-	// dimensionPins counts pinned shards, so that a table that was split in advance is
-	// spread before it has load or bytes.
-	dimensionPins
-	dimensionCount
-)
-
-// vector has a value for each dimension.
-type vector [dimensionCount]float64
-
-// addScaled returns v + factor × other.
-func (v vector) addScaled(factor float64, other vector) vector {
-	return vector{v[0] + factor*other[0], v[1] + factor*other[1], v[2] + factor*other[2]}
-}
-
-func (v vector) computeSum() float64 { return v[0] + v[1] + v[2] }
-
-// computeImbalance takes a store's deviations in multiples of the tolerance. A deficit counts
-// half, since it limits no throughput.
-func (v vector) computeImbalance() float64 { return max(slices.Max(v[:]), -slices.Min(v[:])/2) }
-
-const (
-	// relativeTolerance is the fraction of the mean by which a store may exceed its quota.
-	relativeTolerance = 0.15
-	// wideTolerance applies instead to the load while no store is busy, and to bytes up to an
-	// excess of maxWideBytesTolerance. Such an imbalance limits nothing, and some store of
-	// several hundred always has one.
-	wideTolerance         = 1.5
-	maxWideBytesTolerance = 8 << 30
-	// A store below harmlessLoadFraction of the busy load needs no correction, whatever the mean.
-	// On hundreds of stores the load of any passing job, such as a backlog of one view, is uneven.
-	harmlessLoadFraction = 0.5
-	// A store is unused below unusedFraction of its quota, in bytes and in total.
-	unusedFraction = 0.25
-	// Among hundreds of stores a few always are, so it takes an empty one or one in unusedStoreDivisor.
-	unusedStoreDivisor = 8
-	// A lesser excess than these is not worth an operation: about 1% of a core, a second of
-	// copying, and two shards.
+	// A store may exceed its quota by these fractions of the mean. Pins only predict a load.
+	loadTolerance  = 0.1
+	bytesTolerance = 0.15
+	pinsTolerance  = 0.15
+	// A lesser excess than these is not worth an operation.
 	minLoadTolerance  = 500
 	minBytesTolerance = 64 << 20
 	minPinsTolerance  = 2
+	// Once every store has replicas, it may also have any load up to harmlessUtilization, and an excess of
+	// harmlessBytes. Such an imbalance limits nothing, and some store of several hundred always has one.
+	harmlessUtilization = 0.5
+	harmlessBytes       = 512 << 20
+	// A table with minPresplitCount pinned shards was split in advance, to spread the load that it expects.
+	minPresplitCount = 4
 
-	// shardsPerStore is enough to give each copyset a part of every table, and to share
+	// shardsPerStore is enough to give each store a part of every large table, and to share
 	// the leaders of a failed store. Each further shard costs every large transaction 0.3 ms.
 	shardsPerStore = 3
 	// A cluster with less than these for each shard gets fewer shards.
@@ -71,16 +43,17 @@ type Survey struct {
 	config Config
 	// total counts each shard once. tolerance is the excess that a store may have.
 	total, tolerance vector
-	// quotas has the fraction of total of which each store should hold a replica.
-	quotas           []float64
-	targetShardCount int
-	pinCount         int
-	// hasUnusedStore is set in a new cluster, and after stores were added.
-	hasUnusedStore bool
-	// movesReplicas is false if only the leaders are to be balanced.
-	movesReplicas bool
-	// singleMoveLayout, unless nil, is the layout whatever the samples are.
-	singleMoveLayout layout
+	// quotas has the fraction of the bytes and pins of which each store should hold a replica, and
+	// loadQuotas that of the load.
+	quotas, loadQuotas []float64
+	targetShardCount   int
+	pinCount           int
+	// hasEmptyStore is set in a new cluster, and after stores were added.
+	hasEmptyStore bool
+	// regroupsStores allows a layout other copysets than the present ones.
+	regroupsStores bool
+	// copyBudget is the most bytes that a layout may copy to one store.
+	copyBudget float64
 }
 
 // isSettled reports whether the shards are contiguous, settled and measured.
@@ -98,55 +71,52 @@ func (p *round) followsPrevious(index int) bool {
 	return index == 0 || bytes.Equal(p.shards[index-1].End, p.shards[index].Start)
 }
 
-func (s *Shard) getWeight() vector {
-	weight := vector{dimensionLoad: s.Load, dimensionBytes: float64(s.SizeBytes)}
-	if s.IsStartPinned {
-		weight[dimensionPins] = 1
-	}
-	return weight
+func getTable(row []byte) []byte {
+	table, _ := rowcodec.SplitRowKey(row)
+	return table
 }
 
-func newSurvey(r *round, config Config, isPaused bool) *Survey {
+// newSurvey also sets the weights of the shards of r.
+func newSurvey(r *round, config Config) *Survey {
 	s := &Survey{round: r, config: config, quotas: r.computeQuotas()}
+	tablePinCounts := map[string]int{}
 	for i := range r.shards {
-		s.total = s.total.addScaled(1, r.shards[i].getWeight())
+		if shard := &r.shards[i]; shard.IsStartPinned {
+			tablePinCounts[string(getTable(shard.Start))]++
+			s.pinCount++
+		}
 	}
-	s.setTolerances(isPaused)
+	for i := range r.shards {
+		shard := &r.shards[i]
+		shard.weight = vector{dimensionLoad: shard.Load, dimensionBytes: float64(shard.DiskBytes)}
+		if shard.IsStartPinned && tablePinCounts[string(getTable(shard.Start))] >= minPresplitCount {
+			shard.weight[dimensionPins] = 1
+		}
+		s.total = s.total.addScaled(1, shard.weight)
+	}
+	s.tolerance = vector{
+		dimensionLoad:  max(minLoadTolerance, loadTolerance*s.computeStoreMean(dimensionLoad)),
+		dimensionBytes: max(minBytesTolerance, bytesTolerance*s.computeStoreMean(dimensionBytes)),
+		dimensionPins:  max(minPinsTolerance, pinsTolerance*s.computeStoreMean(dimensionPins)),
+	}
+	s.excludeSpareStores()
+	s.hasEmptyStore = slices.ContainsFunc(s.liveStores, func(store storeIndex) bool {
+		return s.stores[store].replicaCount == 0 && s.quotas[store] > 0
+	})
+	if !s.hasEmptyStore {
+		harmlessExcess := (harmlessUtilization/(s.utilization+epsilon) - 1) * s.computeStoreMean(dimensionLoad)
+		s.tolerance[dimensionLoad] = max(s.tolerance[dimensionLoad], harmlessExcess)
+		s.tolerance[dimensionBytes] = max(s.tolerance[dimensionBytes], harmlessBytes)
+	}
+	s.loadQuotas = s.computeLoadQuotas(s.quotas)
 	fullCount := shardsPerStore * len(r.liveStores)
 	if len(r.liveStores) == r.replicaCount {
 		// Every store has every row, so only the leaders need shards.
 		fullCount = len(r.liveStores)
 	}
-	s.targetShardCount = min(fullCount, int(max(1, s.total[dimensionLoad]/minShardLoad, s.total[dimensionBytes]/minShardBytes)))
-	// Spreading fewer pins than that would only delay the layout for the first load.
-	if s.pinCount = int(s.total[dimensionPins]); s.pinCount < max(s.targetShardCount, len(r.liveStores)) {
-		s.tolerance[dimensionPins] = math.Inf(1)
-	}
+	neededCount := max(1, s.total[dimensionLoad]/minShardLoad, s.total[dimensionBytes]/minShardBytes)
+	s.targetShardCount = min(fullCount, int(neededCount))
 	return s
-}
-
-func (s *Survey) setTolerances(isPaused bool) {
-	for dimension, minimum := range (vector{minLoadTolerance, minBytesTolerance, minPinsTolerance}) {
-		s.tolerance[dimension] = max(minimum, relativeTolerance*s.computeStoreMean(dimension))
-	}
-	s.excludeSpareStores()
-	isBusy, hasEmptyStore, unusedCount := false, false, 0
-	for store, weight := range s.sumStoreWeights() {
-		isBusy = isBusy || weight[dimensionLoad] >= s.config.BusyLoad
-		limit := vector{}.addScaled(unusedFraction*s.quotas[store], s.total)
-		if s.normalize(weight).computeSum() < s.normalize(limit).computeSum() && weight[dimensionBytes] <= limit[dimensionBytes] {
-			hasEmptyStore, unusedCount = hasEmptyStore || s.stores[store].replicaCount == 0, unusedCount+1
-		}
-	}
-	if s.hasUnusedStore = hasEmptyStore || unusedCount > len(s.liveStores)/unusedStoreDivisor; s.hasUnusedStore {
-		return
-	}
-	s.tolerance[dimensionBytes] = max(s.tolerance[dimensionBytes], min(maxWideBytesTolerance, wideTolerance*s.computeStoreMean(dimensionBytes)))
-	if isPaused || !isBusy {
-		s.tolerance[dimensionLoad] *= wideTolerance / relativeTolerance
-	}
-	s.tolerance[dimensionLoad] = max(s.tolerance[dimensionLoad], harmlessLoadFraction*s.config.BusyLoad-s.computeStoreMean(dimensionLoad))
-	s.tolerance[dimensionPins] = max(s.tolerance[dimensionPins], s.computeStoreMean(dimensionPins)/3)
 }
 
 // excludeSpareStores reduces the quotas to what a layout can give, if that leaves a store empty.
@@ -157,25 +127,11 @@ func (s *Survey) excludeSpareStores() {
 	if s.hasLargeStores || !slices.ContainsFunc(s.liveStores, isEmpty) {
 		return
 	}
-	quotas := make([]float64, len(s.stores))
-	for _, set := range s.chooseCopysets() {
-		for _, store := range set.stores {
-			quotas[store] += set.share
-		}
-	}
-	if slices.ContainsFunc(s.liveStores, func(store storeIndex) bool { return isEmpty(store) && quotas[store] == 0 && s.quotas[store] > 0 }) {
+	quotas := s.sumStoreShares(s.chooseCopysets())
+	isSpare := func(store storeIndex) bool { return isEmpty(store) && quotas[store] == 0 && s.quotas[store] > 0 }
+	if slices.ContainsFunc(s.liveStores, isSpare) {
 		s.quotas = quotas
 	}
-}
-
-func (s *Survey) sumStoreWeights() []vector {
-	weights := make([]vector, len(s.stores))
-	for i := range s.shards {
-		for _, voter := range s.shards[i].voters {
-			weights[voter] = weights[voter].addScaled(1, s.shards[i].getWeight())
-		}
-	}
-	return weights
 }
 
 func (s *Survey) computeStoreMean(dimension int) float64 {
@@ -184,7 +140,7 @@ func (s *Survey) computeStoreMean(dimension int) float64 {
 
 // normalize converts weight to multiples of the tolerance, in which dimensions are comparable.
 func (s *Survey) normalize(weight vector) vector {
-	for dimension := range weight {
+	for dimension := range dimensionFirstTable {
 		weight[dimension] /= s.tolerance[dimension]
 	}
 	return weight
@@ -192,12 +148,24 @@ func (s *Survey) normalize(weight vector) vector {
 
 // GetQuantileCount returns how many rows each list in the Sample of the shard at index should have.
 func (s *Survey) GetQuantileCount(index int) int {
-	if s.singleMoveLayout != nil {
-		return 0
-	}
 	shard := &s.shards[index]
-	fraction := max(shard.Load/max(s.total[dimensionLoad], 1), float64(shard.SizeBytes)/max(s.total[dimensionBytes], 1))
-	return 1 + int(quantilesPerShard*max(fraction*float64(shardsPerStore*len(s.liveStores)), shard.Load/s.config.SplitLoad))
+	fraction := max(shard.Load/max(s.total[dimensionLoad], 1), float64(shard.DiskBytes)/max(s.total[dimensionBytes], 1))
+	targetShardCount := max(fraction*float64(shardsPerStore*len(s.liveStores)), shard.Load/s.config.SplitLoad)
+	return 1 + int(quantilesPerShard*targetShardCount)
+}
+
+// computeDeviations returns the weight of each store's replicas minus its quota, in multiples of the tolerance.
+func (s *Survey) computeDeviations() []vector {
+	deviations := make([]vector, len(s.stores))
+	for i := range s.shards {
+		for _, voter := range s.shards[i].voters {
+			deviations[voter] = deviations[voter].addScaled(1, s.shards[i].weight)
+		}
+	}
+	for store, weight := range deviations {
+		deviations[store] = s.normalize(weight.addScaled(1, s.total.scaleByKind(-s.loadQuotas[store], -s.quotas[store])))
+	}
+	return deviations
 }
 
 // computeReplicaImbalance returns the greatest deviation of a store from its quota. Up to 1 is tolerated.
@@ -209,22 +177,32 @@ func (s *Survey) computeReplicaImbalance() (imbalance float64) {
 	return imbalance
 }
 
-// computeDeviations returns each store's weight minus its quota, in multiples of the tolerance.
-func (s *Survey) computeDeviations() []vector {
-	deviations := s.sumStoreWeights()
-	for store, weight := range deviations {
-		deviations[store] = s.normalize(weight.addScaled(-s.quotas[store], s.total))
+// listStoreLoads returns the loads of the live stores, by store ID.
+func (s *Survey) listStoreLoads() map[uint64]StoreLoad {
+	costs, replicaLoads, excesses := s.sumCosts(), s.sumReplicaLoads(), s.computeLeaderExcesses()
+	loads := make(map[uint64]StoreLoad, len(s.liveStores))
+	for _, store := range s.liveStores {
+		costPerReplicaLoad := s.getCostPerLoad() / float64(s.replicaCount)
+		if replicaLoads[store] > 0 {
+			costPerReplicaLoad = (costs[store] - (1-followerCost)*excesses[store]) / replicaLoads[store]
+		}
+		plannedCost := costPerReplicaLoad * s.loadQuotas[store] * s.total[dimensionLoad]
+		loads[s.stores[store].id] = StoreLoad{s.stores[store].capacity, costs[store], plannedCost}
 	}
-	return deviations
+	return loads
 }
 
-// computeLeaderImbalance returns the greatest excess in the load that a store leads, or that
-// one shard has. Up to 1 is tolerated.
-func (s *Survey) computeLeaderImbalance() (imbalance float64) {
+// computeCostImbalance returns the greatest excess in the cost of a store, or in the load of one shard.
+// Up to 1 is tolerated.
+func (s *Survey) computeCostImbalance(loads map[uint64]StoreLoad) (imbalance float64) {
 	for i := range s.shards {
 		imbalance = max(imbalance, s.shards[i].Load/s.config.SplitLoad)
 	}
-	return max(imbalance, slices.Max(s.computeLeaderExcesses())*float64(s.replicaCount)/s.tolerance[dimensionLoad])
+	costTolerance := s.tolerance[dimensionLoad] * s.getCostPerLoad() / float64(s.replicaCount)
+	for _, load := range loads {
+		imbalance = max(imbalance, (load.Cost-load.PlannedCost)/load.Capacity/costTolerance)
+	}
+	return imbalance
 }
 
 // scaleShardCount returns factor times the target count, plus the shards that pins force.
@@ -238,15 +216,17 @@ func (s *Survey) countLoadedShards() int {
 	return int(2 * s.total[dimensionLoad] / (mergeLoadFraction * s.config.SplitLoad))
 }
 
-// getSpanLimit returns the spans from which a layout first joins a third of them. That undoes the
-// striping of the tables, so a busy cluster, in which a shard costs relatively little, gets more.
+// getSpanLimit returns the shards up to which a layout splits them for balance.
+// A busy cluster, in which a shard costs relatively little, gets more.
 func (s *Survey) getSpanLimit(factor float64) int {
 	return s.scaleShardCount(factor) + s.countLoadedShards()/2
 }
 
-func (s *Survey) hasSurplusShards() bool {
-	return len(s.shards) > s.scaleShardCount(maxShardFactor)+s.countLoadedShards()
+func (s *Survey) getMaxShardCount() int {
+	return s.scaleShardCount(maxShardFactor) + s.countLoadedShards()
 }
+
+func (s *Survey) hasSurplusShards() bool { return len(s.shards) > s.getMaxShardCount() }
 
 // hasSurplusPeers reports whether the stores have too many peers, and new copysets would lower that.
 func (s *Survey) hasSurplusPeers() bool {

@@ -1,9 +1,10 @@
 // Package placement decides where shards begin, and where their replicas and leaders
 // belong. It has no I/O, goroutine or clock.
 //
-// While a cluster is balanced, a Planner only repairs it. After a lasting imbalance it
-// asks for samples of all shards' rows, computes one layout for the whole key space, and
-// plans the splits, moves, merges and transfers that lead there. The layout stays fixed
+// A cluster is balanced if the CPU cost of each store follows its measured capacity, and the disks
+// are about equally full. A Planner then only repairs it, and transfers leaders. After a lasting
+// imbalance it asks for samples of all shards' rows, computes one layout for the whole key space,
+// and plans the splits, moves, merges and transfers that lead there. The layout stays fixed
 // meanwhile, so the disturbance by those operations causes no further ones.
 package placement
 
@@ -37,6 +38,20 @@ type Store struct {
 	// IsDiskExhausted means that those replicas cannot store new commits. They then move even to a
 	// failure domain that their shard already uses.
 	IsDiskExhausted bool
+	// CPU is the last measurement, or zero if the store has none.
+	CPU CPUUsage
+}
+
+// CPUUsage has means over about a second. AvailableCores is what the store could have used.
+type CPUUsage struct{ UsedCores, AvailableCores float64 }
+
+// StoreLoad compares the load of a store with its fair part.
+type StoreLoad struct {
+	// Capacity is relative to the mean live store.
+	Capacity float64
+	// Cost is the rows per second of the store's shards, of which a follower's count for a quarter.
+	// PlannedCost is its value in a perfect balance.
+	Cost, PlannedCost float64
 }
 
 // Replica is a member of a shard's Raft group. A replica on a store that the

@@ -19,7 +19,7 @@ const (
 	pointReadLoad = 5
 	// conditionalWriteLoad is the cost of a conditionally written row. It is read for the
 	// comparison, often from disk, and then patched, claimed, flushed and collected as a large value.
-	conditionalWriteLoad = 40
+	conditionalWriteLoad = 80
 	// A scan seeks in every run, so it counts as scanSeekCount keys.
 	scanSeekCount = 8
 	// bytesPerLoad is how many written bytes cost as much as a row.
