@@ -86,9 +86,6 @@ func (h *Host) updateStalls() {
 		p.previous = current
 	}
 	h.longestStall.Store(longest)
-	if time.Duration(longest) >= timing.StallTimeout {
-		h.diskDelays.addSample(time.Duration(longest))
-	}
 }
 
 // SuspendStallTimer excludes the time until the call of resume from the replica's stall duration.

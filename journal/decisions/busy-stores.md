@@ -40,10 +40,25 @@ Raising the least added delay of a heartbeat from 100 to 300 ms failed `TestClus
 
 ## Result
 
-One run of the same load had no slow mark, 13 elections and 1.1% of redundant runs, with the stores 90% busy. In a simulation of 402 stores whose speeds differ by a factor of three, no load makes a store slow, and slow disks and links are marked within 1 s as before.
+The same set-up ran for 26 s on an otherwise idle machine, with 3fb35bb0 and with this change and [the restored claims](claims-across-leaders.md) added to it, alternately. All runs passed `verify`.
+
+| | Before | After |
+|---|---|---|
+| Slow marks | 6, 2, 2 | 0, 0, 0 |
+| Elections | 64, 14, 11 | 1, 1, 1 |
+| Redundant runs, % | 6.0, 6.7, 0.7 | 0, 0, 0 |
+| Rows claimed again | 4,511, 3,203, 675 | 0, 16, 1 |
+| Changes a second, with the drain | 6,968, 14,981, 14,668 | 13,282, 13,972, 13,976 |
+
+No run collapsed any more, but the median rate fell by 5%, and the two slower stores were fully busy. Marks probably helped when they happened to hit only those two. Moving leaders off a saturated store is now the balancer's job.
+
+On 96 two-core machines, an overload of 184,000 changes a second caused no mark either. But the hottest copyset waited for its memtables to be flushed, and applied nothing for 3 s. Such a stall counted as a delay of the disk, and would have marked those stores if it had lasted. It no longer counts: a stalled leader still transfers its leadership to a follower that is not stalled.
+
+In a simulation of 402 stores whose speeds differ by a factor of three, no load makes a store slow, and slow disks and links are marked within 1 s as before.
 
 ## Limits
 
 - A slow disk in a saturated store is marked only once it takes six times the scheduling delay. It stalls every transaction, so that delay then falls, but this can take seconds.
 - A disk or link that the load itself saturates still looks slow. Peers that pass such a delay to each other share their leaders, as before.
+- A store with 15% of one core had ticks that were 2.3 s late. Its followers timed out, and it was marked for its pauses.
 - Pauses below 600 ms no longer move leaders, however frequent.

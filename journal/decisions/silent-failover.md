@@ -29,6 +29,16 @@ So the longest phase is the leader timeout, and the next is the clients' check f
 | A follower whose lease has expired grants a pre-vote just before its own timeout. | Up to one tick of 100 ms |
 | A follower with the longer log campaigns when it rejects a pre-vote. | 400 ms, for a shard whose first follower lacks an entry. These runs had no clear case, but a zone of 400 stores leads thousands of shards, and the last one counts. |
 
+By themselves these changes did not lower the peak freshness measurably. The table has three alternating runs of 3fb35bb0, and of that commit with these changes and the restored claims. There a worker's round still waited 500 ms for the claim from a silent store, which probably hid the gain.
+
+| Peak freshness, s | Before | After | After, on a later commit with other changes |
+|---|---|---|---|
+| One store | 0.94, 2.27, 2.64 | 2.15, 2.23, 1.96 | 1.70 |
+| A zone | 2.41, 2.22, 2.37 | 2.18, 2.39, 2.03 | 1.99, 1.92 |
+| The oracle's zone | 2.58, 2.53, 2.43 | 2.50, 2.43, 2.65 | 1.98, 2.04 |
+
+The last column is one run, whose workers had flow control and shorter claim rounds.
+
 ## The leader timeout stays at 1.2 s
 
 It must exceed a pause of 800 ms and the interval between two heartbeats, which is 300 to 400 ms for an idle shard. Heartbeats every 100 ms would allow 1 s, but saturated stores have [ticks that are 500 ms late](busy-stores.md). A timeout of 0.3 s had changed leaders 340 times in 40 s of such pauses. With the changes above, 20 s of them changed two leaders, and no transaction failed.

@@ -1533,7 +1533,7 @@ type HeartbeatRequest struct {
 	Events map[string]uint64 `protobuf:"bytes,6,rep,name=events,proto3" json:"events,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// That of the previous heartbeat.
 	RoundTripUs int64 `protobuf:"varint,7,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
-	// The longest recent disk operation or stall of a replica's applies, and wait of a tick for the event loop.
+	// The longest recent log write or disk read, and wait of a tick for the event loop.
 	PeakDiskDelayUs int64 `protobuf:"varint,612,opt,name=peak_disk_delay_us,json=peakDiskDelayUs,proto3" json:"peak_disk_delay_us,omitempty"`
 	PeakLoopDelayUs int64 `protobuf:"varint,613,opt,name=peak_loop_delay_us,json=peakLoopDelayUs,proto3" json:"peak_loop_delay_us,omitempty"`
 	// The means since the last heartbeat of the log's fsyncs, and of a tick's wait for the event loop.

@@ -26,7 +26,8 @@ const (
 type StoreSample struct {
 	// PeakLoopDelay is the longest recent wait of a tick for the event loop, which does no I/O.
 	PeakLoopDelay time.Duration
-	// PeakDiskDelay is the longest recent log write, disk read or stall of a replica's applies.
+	// PeakDiskDelay is the longest recent log write or disk read. A stall of the applies does not count, since
+	// overload causes those too, by full memtables. The store's own Monitor handles them.
 	PeakDiskDelay time.Duration
 	// MeanSyncDuration is that of the log's fsyncs since the last heartbeat, or zero without any.
 	MeanSyncDuration time.Duration
