@@ -27,7 +27,6 @@ REQUESTS_PER_SECOND = 20
 MAX_PENDING_REQUESTS = 256
 # The pause between two polls of a probe is this fraction of its age, and so is the error.
 POLL_FRACTION = 0.05
-RETRY_DELAY_SECONDS = 0.1
 
 
 def call_gateway(path: str, body: bytes | None = None) -> dict[str, Any]:
@@ -38,7 +37,7 @@ def call_gateway(path: str, body: bytes | None = None) -> dict[str, Any]:
         except urllib.error.HTTPError as error:
             if error.code not in (429, 503):
                 raise
-            time.sleep(RETRY_DELAY_SECONDS)
+            time.sleep(int(error.headers["Retry-After"]))
 
 
 def measure_freshness(lines: list[bytes], scheduled_time: float) -> float:

@@ -132,6 +132,10 @@ func (x *Index) DrainRankingQueue(ctx context.Context, through client.Timestamp)
 // FollowRankingWatermark keeps GetRankingWatermark current until ctx ends.
 func (x *Index) FollowRankingWatermark(ctx context.Context) { x.ranking.FollowWatermark(ctx) }
 
+// GetRankingQueueLag returns the lag of the second stage that is due to its load, as FollowRankingWatermark has last
+// found it. A program that submits pages should slow down while this grows. It sends no request.
+func (x *Index) GetRankingQueueLag() time.Duration { return x.ranking.GetQueueLag() }
+
 // GetRankingWatermark returns a timestamp up to which the ranking views reflect every page change
 // at snapshot. It sends no request, and returns zero if neither FollowRankingWatermark nor
 // WaitForAllViews has found one.

@@ -564,7 +564,7 @@ class CutwaterPipeline:
         """Retry for RETRY_TIMEOUT_SECONDS, however long an attempt takes, or until another item has failed."""
         deadline, backoff_seconds = time.monotonic() + RETRY_TIMEOUT_SECONDS, MIN_BACKOFF_SECONDS
         while True:
-            is_retryable = True
+            is_retryable, retry_after_seconds = True, 0.0
             try:
                 response = self.connections.request("POST", self.ingest_url, body=record, redirect=False)
                 if response.status == 200:
@@ -573,11 +573,12 @@ class CutwaterPipeline:
                         raise ValueError(f"{self.ingest_url}: HTTP 200 without an ingest result: {response.data[:500]!r}")
                     return result
                 is_retryable = response.status in RETRY_STATUSES
+                retry_after_seconds = urllib3.Retry().get_retry_after(response) or 0.0
                 raise urllib3.exceptions.ResponseError(f"{self.ingest_url}: HTTP {response.status}: {response.data[:500]!r}")
             except urllib3.exceptions.LocationValueError:
                 raise
             except urllib3.exceptions.HTTPError:
                 if not is_retryable or self.closing_task or time.monotonic() >= deadline:
                     raise
-            time.sleep(backoff_seconds)
+            time.sleep(max(backoff_seconds, min(retry_after_seconds, deadline - time.monotonic())))
             backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)

@@ -17,8 +17,8 @@ const (
 	stallTimeout = 10 * time.Minute
 )
 
-// retryRequest repeats attempt with jittered backoff, and waits for at least half of
-// Retry-After. It also returns the number of failed attempts.
+// retryRequest repeats attempt after Retry-After and a jittered backoff.
+// It also returns the number of failed attempts.
 func retryRequest[Response any](ctx context.Context, attempt func(context.Context) (Response, error)) (Response, int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
@@ -30,7 +30,7 @@ func retryRequest[Response any](ctx context.Context, attempt func(context.Contex
 		if isTimeout := isFailure && failure.Code == api.CodeTimeout; !isTimeout && !api.IsRetryable(err) {
 			return response, retryCount, err
 		}
-		if cause := rpc.Sleep(ctx, api.GetRetryAfter(err)/2+backoff.TakeDelay()); cause != nil {
+		if cause := rpc.Sleep(ctx, api.GetRetryAfter(err)+backoff.TakeDelay()); cause != nil {
 			return response, retryCount, fmt.Errorf("%w; last error: %w", cause, err)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -14,9 +15,6 @@ import (
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
 )
-
-// retryAfterSeconds is the Retry-After header of statuses 429 and 503.
-const retryAfterSeconds = "1"
 
 var errShuttingDown = errors.New("gateway is shutting down")
 
@@ -102,7 +100,8 @@ func convertBlockedRows(rows []client.BlockedRow) []api.BlockedRow {
 
 func writeError(writer http.ResponseWriter, failure *api.Error) {
 	if failure.Code == api.CodeOverloaded || failure.Code == api.CodeUnavailable {
-		writer.Header().Set("Retry-After", retryAfterSeconds)
+		seconds := max(failure.RetryAfter.Round(time.Second)/time.Second, 1)
+		writer.Header().Set("Retry-After", strconv.Itoa(int(seconds)))
 	}
 	writeJSON(writer, failure.StatusCode, api.ErrorResponse{Error: failure})
 }

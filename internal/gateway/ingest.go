@@ -105,12 +105,17 @@ func (s *service) ingestLiveBody(ctx context.Context, incoming *request) (*api.I
 }
 
 func (s *service) ingestBody(ctx context.Context, incoming *request, batcher *ingest.Batcher) (*api.IngestResponse, error) {
+	submission, err := batcher.NewSubmission(ctx, incoming.ContentLength)
+	if err != nil {
+		return nil, err
+	}
 	if !s.ingestSlots.TryAcquire(1) {
+		submission.EndInput()
 		return nil, newError(api.CodeOverloaded, "gateway is at its limit of %d concurrent ingest requests", s.limits.maxParsingRequests)
 	}
-	submission, timeline := batcher.NewSubmission(), s.cluster.GetTimeline()
+	timeline := s.cluster.GetTimeline()
 	response, err := s.submitRecords(ctx, incoming, submission)
-	if err != nil {
+	if submission.EndInput(); err != nil {
 		return nil, fmt.Errorf("read and queue the records of the body: %w", err)
 	}
 	outcome, err := submission.WaitForPages(ctx)

@@ -81,7 +81,8 @@ func newService(ctx, running context.Context, cluster *client.Client, index *lin
 		return ingest.Config{
 			Limits: limits.Limits, SubmitPages: index.SubmitPagesWithOptions, Expansion: expansion,
 			GetSchedule: routes.GetSchedule, GetTimeoutExtension: cluster.GetTimeoutExtension,
-			FindShardID: func(row string) uint64 { return routes.FindCachedShardID(pageTable, row) },
+			GetRankingLag: index.GetRankingQueueLag,
+			FindShardID:   func(row string) uint64 { return routes.FindCachedShardID(pageTable, row) },
 		}
 	}
 	s.parserSlots, s.batchExpansionSlots = newParserSlots(), semaphore.NewWeighted(limits.maxLargeRecordRequests)

@@ -202,7 +202,7 @@ func (x DecideRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DecideRequest_Action.Descriptor instead.
 func (DecideRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{17, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type DecideResponse_Outcome int32
@@ -255,7 +255,7 @@ func (x DecideResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DecideResponse_Outcome.Descriptor instead.
 func (DecideResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{18, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type InspectRequest_Subject int32
@@ -304,7 +304,7 @@ func (x InspectRequest_Subject) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use InspectRequest_Subject.Descriptor instead.
 func (InspectRequest_Subject) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{33, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{34, 0}
 }
 
 type RequestBatch struct {
@@ -2431,8 +2431,10 @@ type ConditionalWriteResponse struct {
 	CellTimestamps []uint64                           `protobuf:"fixed64,2,rep,packed,name=cell_timestamps,json=cellTimestamps,proto3" json:"cell_timestamps,omitempty"`
 	// The commit timestamp of the WRITTEN rows. It is allocated even if there are none.
 	CommitTimestamp uint64 `protobuf:"varint,3,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The slowest queue in the shard of an observer that throttles writes. Gateways admit by it.
+	Queue         *QueueReport `protobuf:"bytes,4,opt,name=queue,proto3" json:"queue,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConditionalWriteResponse) Reset() {
@@ -2486,6 +2488,84 @@ func (x *ConditionalWriteResponse) GetCommitTimestamp() uint64 {
 	return 0
 }
 
+func (x *ConditionalWriteResponse) GetQueue() *QueueReport {
+	if x != nil {
+		return x.Queue
+	}
+	return nil
+}
+
+// QueueReport describes the notified rows that no worker has claimed.
+type QueueReport struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	RowCount uint32                 `protobuf:"varint,1,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	// How long the first of them has been queued.
+	WaitMs uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// The rows per second that have recently entered and left the queue.
+	ArrivalRate   float32 `protobuf:"fixed32,3,opt,name=arrival_rate,json=arrivalRate,proto3" json:"arrival_rate,omitempty"`
+	DrainRate     float32 `protobuf:"fixed32,4,opt,name=drain_rate,json=drainRate,proto3" json:"drain_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueueReport) Reset() {
+	*x = QueueReport{}
+	mi := &file_cutwater_store_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueueReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueueReport) ProtoMessage() {}
+
+func (x *QueueReport) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueueReport.ProtoReflect.Descriptor instead.
+func (*QueueReport) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *QueueReport) GetRowCount() uint32 {
+	if x != nil {
+		return x.RowCount
+	}
+	return 0
+}
+
+func (x *QueueReport) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *QueueReport) GetArrivalRate() float32 {
+	if x != nil {
+		return x.ArrivalRate
+	}
+	return 0
+}
+
+func (x *QueueReport) GetDrainRate() float32 {
+	if x != nil {
+		return x.DrainRate
+	}
+	return 0
+}
+
 // DecideRequest acts on the primary row of a transaction, which is start.
 type DecideRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -2500,7 +2580,7 @@ type DecideRequest struct {
 
 func (x *DecideRequest) Reset() {
 	*x = DecideRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[17]
+	mi := &file_cutwater_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2592,7 @@ func (x *DecideRequest) String() string {
 func (*DecideRequest) ProtoMessage() {}
 
 func (x *DecideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[17]
+	mi := &file_cutwater_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2605,7 @@ func (x *DecideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideRequest.ProtoReflect.Descriptor instead.
 func (*DecideRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{17}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DecideRequest) GetAction() DecideRequest_Action {
@@ -2573,7 +2653,7 @@ type DecideResponse struct {
 
 func (x *DecideResponse) Reset() {
 	*x = DecideResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[18]
+	mi := &file_cutwater_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2665,7 @@ func (x *DecideResponse) String() string {
 func (*DecideResponse) ProtoMessage() {}
 
 func (x *DecideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[18]
+	mi := &file_cutwater_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2678,7 @@ func (x *DecideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideResponse.ProtoReflect.Descriptor instead.
 func (*DecideResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DecideResponse) GetOutcome() DecideResponse_Outcome {
@@ -2648,7 +2728,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[19]
+	mi := &file_cutwater_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2740,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[19]
+	mi := &file_cutwater_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2753,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ResolveRequest) GetStartTimestamp() uint64 {
@@ -2705,7 +2785,7 @@ type ClaimRequest struct {
 
 func (x *ClaimRequest) Reset() {
 	*x = ClaimRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[20]
+	mi := &file_cutwater_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2797,7 @@ func (x *ClaimRequest) String() string {
 func (*ClaimRequest) ProtoMessage() {}
 
 func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[20]
+	mi := &file_cutwater_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2810,7 @@ func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{20}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ClaimRequest) GetObserver() string {
@@ -2777,7 +2857,7 @@ type ClaimResponse struct {
 
 func (x *ClaimResponse) Reset() {
 	*x = ClaimResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[21]
+	mi := &file_cutwater_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2869,7 @@ func (x *ClaimResponse) String() string {
 func (*ClaimResponse) ProtoMessage() {}
 
 func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[21]
+	mi := &file_cutwater_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2882,7 @@ func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResponse.ProtoReflect.Descriptor instead.
 func (*ClaimResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ClaimResponse) GetClaimId() uint64 {
@@ -2861,7 +2941,7 @@ type NotifiedRow struct {
 
 func (x *NotifiedRow) Reset() {
 	*x = NotifiedRow{}
-	mi := &file_cutwater_store_proto_msgTypes[22]
+	mi := &file_cutwater_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2873,7 +2953,7 @@ func (x *NotifiedRow) String() string {
 func (*NotifiedRow) ProtoMessage() {}
 
 func (x *NotifiedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[22]
+	mi := &file_cutwater_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2886,7 +2966,7 @@ func (x *NotifiedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NotifiedRow.ProtoReflect.Descriptor instead.
 func (*NotifiedRow) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NotifiedRow) GetRow() []byte {
@@ -2943,7 +3023,7 @@ type RenewClaimRequest struct {
 
 func (x *RenewClaimRequest) Reset() {
 	*x = RenewClaimRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[23]
+	mi := &file_cutwater_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3035,7 @@ func (x *RenewClaimRequest) String() string {
 func (*RenewClaimRequest) ProtoMessage() {}
 
 func (x *RenewClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[23]
+	mi := &file_cutwater_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3048,7 @@ func (x *RenewClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewClaimRequest.ProtoReflect.Descriptor instead.
 func (*RenewClaimRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RenewClaimRequest) GetClaimId() uint64 {
@@ -3003,7 +3083,7 @@ type FinishClaimRequest struct {
 
 func (x *FinishClaimRequest) Reset() {
 	*x = FinishClaimRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[24]
+	mi := &file_cutwater_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3095,7 @@ func (x *FinishClaimRequest) String() string {
 func (*FinishClaimRequest) ProtoMessage() {}
 
 func (x *FinishClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[24]
+	mi := &file_cutwater_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3108,7 @@ func (x *FinishClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishClaimRequest.ProtoReflect.Descriptor instead.
 func (*FinishClaimRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FinishClaimRequest) GetObserver() string {
@@ -3063,7 +3143,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[25]
+	mi := &file_cutwater_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3075,7 +3155,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[25]
+	mi := &file_cutwater_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3088,7 +3168,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{25}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DescribeRequest) GetListsReplicas() bool {
@@ -3120,7 +3200,7 @@ type CoordinatorGroup struct {
 
 func (x *CoordinatorGroup) Reset() {
 	*x = CoordinatorGroup{}
-	mi := &file_cutwater_store_proto_msgTypes[26]
+	mi := &file_cutwater_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3132,7 +3212,7 @@ func (x *CoordinatorGroup) String() string {
 func (*CoordinatorGroup) ProtoMessage() {}
 
 func (x *CoordinatorGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[26]
+	mi := &file_cutwater_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3145,7 +3225,7 @@ func (x *CoordinatorGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorGroup.ProtoReflect.Descriptor instead.
 func (*CoordinatorGroup) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{26}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CoordinatorGroup) GetClusterId() uint64 {
@@ -3195,7 +3275,7 @@ type StoreDescription struct {
 
 func (x *StoreDescription) Reset() {
 	*x = StoreDescription{}
-	mi := &file_cutwater_store_proto_msgTypes[27]
+	mi := &file_cutwater_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3207,7 +3287,7 @@ func (x *StoreDescription) String() string {
 func (*StoreDescription) ProtoMessage() {}
 
 func (x *StoreDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[27]
+	mi := &file_cutwater_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3220,7 +3300,7 @@ func (x *StoreDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreDescription.ProtoReflect.Descriptor instead.
 func (*StoreDescription) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{27}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StoreDescription) GetCoordinatorPosition() *CoordinatorPosition {
@@ -3284,7 +3364,7 @@ type ReplicaDescription struct {
 
 func (x *ReplicaDescription) Reset() {
 	*x = ReplicaDescription{}
-	mi := &file_cutwater_store_proto_msgTypes[28]
+	mi := &file_cutwater_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3296,7 +3376,7 @@ func (x *ReplicaDescription) String() string {
 func (*ReplicaDescription) ProtoMessage() {}
 
 func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[28]
+	mi := &file_cutwater_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3309,7 +3389,7 @@ func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescription.ProtoReflect.Descriptor instead.
 func (*ReplicaDescription) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{28}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplicaDescription) GetState() *ShardState {
@@ -3347,7 +3427,7 @@ type OfferLeadershipRequest struct {
 
 func (x *OfferLeadershipRequest) Reset() {
 	*x = OfferLeadershipRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[29]
+	mi := &file_cutwater_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3359,7 +3439,7 @@ func (x *OfferLeadershipRequest) String() string {
 func (*OfferLeadershipRequest) ProtoMessage() {}
 
 func (x *OfferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[29]
+	mi := &file_cutwater_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3372,7 +3452,7 @@ func (x *OfferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*OfferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{29}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *OfferLeadershipRequest) GetShardStart() []byte {
@@ -3413,7 +3493,7 @@ type AwaitRetryRequest struct {
 
 func (x *AwaitRetryRequest) Reset() {
 	*x = AwaitRetryRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[30]
+	mi := &file_cutwater_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3425,7 +3505,7 @@ func (x *AwaitRetryRequest) String() string {
 func (*AwaitRetryRequest) ProtoMessage() {}
 
 func (x *AwaitRetryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[30]
+	mi := &file_cutwater_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3518,7 @@ func (x *AwaitRetryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitRetryRequest.ProtoReflect.Descriptor instead.
 func (*AwaitRetryRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{30}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AwaitRetryRequest) GetColumn() []byte {
@@ -3506,7 +3586,7 @@ type ProgressRequest struct {
 
 func (x *ProgressRequest) Reset() {
 	*x = ProgressRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[31]
+	mi := &file_cutwater_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3518,7 +3598,7 @@ func (x *ProgressRequest) String() string {
 func (*ProgressRequest) ProtoMessage() {}
 
 func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[31]
+	mi := &file_cutwater_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3531,7 +3611,7 @@ func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
 func (*ProgressRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{31}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ProgressRequest) GetObserver() string {
@@ -3590,7 +3670,7 @@ type ProgressResponse struct {
 
 func (x *ProgressResponse) Reset() {
 	*x = ProgressResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[32]
+	mi := &file_cutwater_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3602,7 +3682,7 @@ func (x *ProgressResponse) String() string {
 func (*ProgressResponse) ProtoMessage() {}
 
 func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[32]
+	mi := &file_cutwater_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3615,7 +3695,7 @@ func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressResponse.ProtoReflect.Descriptor instead.
 func (*ProgressResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{32}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ProgressResponse) GetStableTimestamp() uint64 {
@@ -3718,7 +3798,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[33]
+	mi := &file_cutwater_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3730,7 +3810,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[33]
+	mi := &file_cutwater_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3743,7 +3823,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{33}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *InspectRequest) GetSubject() InspectRequest_Subject {
@@ -3789,7 +3869,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[34]
+	mi := &file_cutwater_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3801,7 +3881,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[34]
+	mi := &file_cutwater_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3814,7 +3894,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{34}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *InspectResponse) GetObservedColumns() []*ObservedColumn {
@@ -3865,7 +3945,7 @@ type InspectedEntry struct {
 
 func (x *InspectedEntry) Reset() {
 	*x = InspectedEntry{}
-	mi := &file_cutwater_store_proto_msgTypes[35]
+	mi := &file_cutwater_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3877,7 +3957,7 @@ func (x *InspectedEntry) String() string {
 func (*InspectedEntry) ProtoMessage() {}
 
 func (x *InspectedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[35]
+	mi := &file_cutwater_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3890,7 +3970,7 @@ func (x *InspectedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectedEntry.ProtoReflect.Descriptor instead.
 func (*InspectedEntry) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{35}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *InspectedEntry) GetRow() []byte {
@@ -3964,7 +4044,7 @@ type BlockedRow struct {
 
 func (x *BlockedRow) Reset() {
 	*x = BlockedRow{}
-	mi := &file_cutwater_store_proto_msgTypes[36]
+	mi := &file_cutwater_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3976,7 +4056,7 @@ func (x *BlockedRow) String() string {
 func (*BlockedRow) ProtoMessage() {}
 
 func (x *BlockedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[36]
+	mi := &file_cutwater_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3989,7 +4069,7 @@ func (x *BlockedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedRow.ProtoReflect.Descriptor instead.
 func (*BlockedRow) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{36}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BlockedRow) GetRow() []byte {
@@ -4039,7 +4119,7 @@ type SampleRequest struct {
 
 func (x *SampleRequest) Reset() {
 	*x = SampleRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[37]
+	mi := &file_cutwater_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4051,7 +4131,7 @@ func (x *SampleRequest) String() string {
 func (*SampleRequest) ProtoMessage() {}
 
 func (x *SampleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[37]
+	mi := &file_cutwater_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4064,7 +4144,7 @@ func (x *SampleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleRequest.ProtoReflect.Descriptor instead.
 func (*SampleRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{37}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SampleRequest) GetEpoch() uint64 {
@@ -4094,7 +4174,7 @@ type SampleResponse struct {
 
 func (x *SampleResponse) Reset() {
 	*x = SampleResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[38]
+	mi := &file_cutwater_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4106,7 +4186,7 @@ func (x *SampleResponse) String() string {
 func (*SampleResponse) ProtoMessage() {}
 
 func (x *SampleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[38]
+	mi := &file_cutwater_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4119,7 +4199,7 @@ func (x *SampleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleResponse.ProtoReflect.Descriptor instead.
 func (*SampleResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{38}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SampleResponse) GetLoadRows() [][]byte {
@@ -4153,7 +4233,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[39]
+	mi := &file_cutwater_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4165,7 +4245,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[39]
+	mi := &file_cutwater_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4178,7 +4258,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{39}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SplitRequest) GetIsPinned() bool {
@@ -4198,7 +4278,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[40]
+	mi := &file_cutwater_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4210,7 +4290,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[40]
+	mi := &file_cutwater_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4223,7 +4303,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{40}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MergeRequest) GetRight() *ShardDescriptor {
@@ -4248,7 +4328,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[41]
+	mi := &file_cutwater_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4260,7 +4340,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[41]
+	mi := &file_cutwater_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4273,7 +4353,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{41}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MoveRequest) GetShardId() uint64 {
@@ -4314,7 +4394,7 @@ type AwaitMovesRequest struct {
 
 func (x *AwaitMovesRequest) Reset() {
 	*x = AwaitMovesRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[42]
+	mi := &file_cutwater_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4326,7 +4406,7 @@ func (x *AwaitMovesRequest) String() string {
 func (*AwaitMovesRequest) ProtoMessage() {}
 
 func (x *AwaitMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[42]
+	mi := &file_cutwater_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4339,7 +4419,7 @@ func (x *AwaitMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitMovesRequest.ProtoReflect.Descriptor instead.
 func (*AwaitMovesRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{42}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{43}
 }
 
 type TransferLeaderRequest struct {
@@ -4351,7 +4431,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[43]
+	mi := &file_cutwater_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4363,7 +4443,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[43]
+	mi := &file_cutwater_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4376,7 +4456,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{43}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *TransferLeaderRequest) GetToNodeId() uint64 {
@@ -4400,7 +4480,7 @@ type BackupCursor struct {
 
 func (x *BackupCursor) Reset() {
 	*x = BackupCursor{}
-	mi := &file_cutwater_store_proto_msgTypes[44]
+	mi := &file_cutwater_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4412,7 +4492,7 @@ func (x *BackupCursor) String() string {
 func (*BackupCursor) ProtoMessage() {}
 
 func (x *BackupCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[44]
+	mi := &file_cutwater_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4425,7 +4505,7 @@ func (x *BackupCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupCursor.ProtoReflect.Descriptor instead.
 func (*BackupCursor) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{44}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *BackupCursor) GetStart() []byte {
@@ -4468,7 +4548,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[45]
+	mi := &file_cutwater_store_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4480,7 +4560,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[45]
+	mi := &file_cutwater_store_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4493,7 +4573,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{45}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *BackupRequest) GetSinceTimestamp() uint64 {
@@ -4535,7 +4615,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[46]
+	mi := &file_cutwater_store_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4547,7 +4627,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[46]
+	mi := &file_cutwater_store_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4560,7 +4640,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{46}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *BackupResponse) GetChunk() *BackupChunk {
@@ -4590,7 +4670,7 @@ type OccupancyRequest struct {
 
 func (x *OccupancyRequest) Reset() {
 	*x = OccupancyRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[47]
+	mi := &file_cutwater_store_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4602,7 +4682,7 @@ func (x *OccupancyRequest) String() string {
 func (*OccupancyRequest) ProtoMessage() {}
 
 func (x *OccupancyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[47]
+	mi := &file_cutwater_store_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4615,7 +4695,7 @@ func (x *OccupancyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OccupancyRequest.ProtoReflect.Descriptor instead.
 func (*OccupancyRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{47}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *OccupancyRequest) GetMetadataPrefix() []byte {
@@ -4643,7 +4723,7 @@ type OccupancyResponse struct {
 
 func (x *OccupancyResponse) Reset() {
 	*x = OccupancyResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[48]
+	mi := &file_cutwater_store_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4655,7 +4735,7 @@ func (x *OccupancyResponse) String() string {
 func (*OccupancyResponse) ProtoMessage() {}
 
 func (x *OccupancyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[48]
+	mi := &file_cutwater_store_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4668,7 +4748,7 @@ func (x *OccupancyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OccupancyResponse.ProtoReflect.Descriptor instead.
 func (*OccupancyResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{48}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *OccupancyResponse) GetRestore() *RestoreState {
@@ -4888,11 +4968,12 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\rformat_length\x18\x03 \x01(\rR\fformatLength\x12*\n" +
 	"\x11uses_disk_reserve\x18\x04 \x01(\bR\x0fusesDiskReserve\x12\x17\n" +
 	"\ais_bulk\x18\x05 \x01(\bR\x06isBulk\x12'\n" +
-	"\x0fstart_timestamp\x18\x06 \x01(\x06R\x0estartTimestamp\"\x88\x02\n" +
+	"\x0fstart_timestamp\x18\x06 \x01(\x06R\x0estartTimestamp\"\xb5\x02\n" +
 	"\x18ConditionalWriteResponse\x12F\n" +
 	"\boutcomes\x18\x01 \x03(\x0e2*.cutwater.ConditionalWriteResponse.OutcomeR\boutcomes\x12'\n" +
 	"\x0fcell_timestamps\x18\x02 \x03(\x06R\x0ecellTimestamps\x12)\n" +
-	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp\"P\n" +
+	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp\x12+\n" +
+	"\x05queue\x18\x04 \x01(\v2\x15.cutwater.QueueReportR\x05queue\"P\n" +
 	"\aOutcome\x12\n" +
 	"\n" +
 	"\x06LOCKED\x10\x00\x12\v\n" +
@@ -4900,7 +4981,13 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\x02\x12\r\n" +
 	"\tIDENTICAL\x10\x03\x12\r\n" +
-	"\tUNORDERED\x10\x04\"\x98\x02\n" +
+	"\tUNORDERED\x10\x04\"\x85\x01\n" +
+	"\vQueueReport\x12\x1b\n" +
+	"\trow_count\x18\x01 \x01(\rR\browCount\x12\x17\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12!\n" +
+	"\farrival_rate\x18\x03 \x01(\x02R\varrivalRate\x12\x1d\n" +
+	"\n" +
+	"drain_rate\x18\x04 \x01(\x02R\tdrainRate\"\x98\x02\n" +
 	"\rDecideRequest\x126\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1e.cutwater.DecideRequest.ActionR\x06action\x12'\n" +
 	"\x0fstart_timestamp\x18\x02 \x01(\x04R\x0estartTimestamp\x12)\n" +
@@ -5107,7 +5194,7 @@ func file_cutwater_store_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_store_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_cutwater_store_proto_goTypes = []any{
 	(Failure_Code)(0),                     // 0: cutwater.Failure.Code
 	(ConditionalWriteResponse_Outcome)(0), // 1: cutwater.ConditionalWriteResponse.Outcome
@@ -5131,59 +5218,60 @@ var file_cutwater_store_proto_goTypes = []any{
 	(*PrewriteRequest)(nil),               // 19: cutwater.PrewriteRequest
 	(*ConditionalWriteRequest)(nil),       // 20: cutwater.ConditionalWriteRequest
 	(*ConditionalWriteResponse)(nil),      // 21: cutwater.ConditionalWriteResponse
-	(*DecideRequest)(nil),                 // 22: cutwater.DecideRequest
-	(*DecideResponse)(nil),                // 23: cutwater.DecideResponse
-	(*ResolveRequest)(nil),                // 24: cutwater.ResolveRequest
-	(*ClaimRequest)(nil),                  // 25: cutwater.ClaimRequest
-	(*ClaimResponse)(nil),                 // 26: cutwater.ClaimResponse
-	(*NotifiedRow)(nil),                   // 27: cutwater.NotifiedRow
-	(*RenewClaimRequest)(nil),             // 28: cutwater.RenewClaimRequest
-	(*FinishClaimRequest)(nil),            // 29: cutwater.FinishClaimRequest
-	(*DescribeRequest)(nil),               // 30: cutwater.DescribeRequest
-	(*CoordinatorGroup)(nil),              // 31: cutwater.CoordinatorGroup
-	(*StoreDescription)(nil),              // 32: cutwater.StoreDescription
-	(*ReplicaDescription)(nil),            // 33: cutwater.ReplicaDescription
-	(*OfferLeadershipRequest)(nil),        // 34: cutwater.OfferLeadershipRequest
-	(*AwaitRetryRequest)(nil),             // 35: cutwater.AwaitRetryRequest
-	(*ProgressRequest)(nil),               // 36: cutwater.ProgressRequest
-	(*ProgressResponse)(nil),              // 37: cutwater.ProgressResponse
-	(*InspectRequest)(nil),                // 38: cutwater.InspectRequest
-	(*InspectResponse)(nil),               // 39: cutwater.InspectResponse
-	(*InspectedEntry)(nil),                // 40: cutwater.InspectedEntry
-	(*BlockedRow)(nil),                    // 41: cutwater.BlockedRow
-	(*SampleRequest)(nil),                 // 42: cutwater.SampleRequest
-	(*SampleResponse)(nil),                // 43: cutwater.SampleResponse
-	(*SplitRequest)(nil),                  // 44: cutwater.SplitRequest
-	(*MergeRequest)(nil),                  // 45: cutwater.MergeRequest
-	(*MoveRequest)(nil),                   // 46: cutwater.MoveRequest
-	(*AwaitMovesRequest)(nil),             // 47: cutwater.AwaitMovesRequest
-	(*TransferLeaderRequest)(nil),         // 48: cutwater.TransferLeaderRequest
-	(*BackupCursor)(nil),                  // 49: cutwater.BackupCursor
-	(*BackupRequest)(nil),                 // 50: cutwater.BackupRequest
-	(*BackupResponse)(nil),                // 51: cutwater.BackupResponse
-	(*OccupancyRequest)(nil),              // 52: cutwater.OccupancyRequest
-	(*OccupancyResponse)(nil),             // 53: cutwater.OccupancyResponse
-	(*ObservedColumn)(nil),                // 54: cutwater.ObservedColumn
-	(*SafePointCommand)(nil),              // 55: cutwater.SafePointCommand
-	(*MergeCommand)(nil),                  // 56: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),               // 57: cutwater.ChecksumCommand
-	(*RemoveObserverCommand)(nil),         // 58: cutwater.RemoveObserverCommand
-	(*RestoreState)(nil),                  // 59: cutwater.RestoreState
-	(*ImportCommand)(nil),                 // 60: cutwater.ImportCommand
-	(*BulkScanRequest)(nil),               // 61: cutwater.BulkScanRequest
-	(*CutRangeRequest)(nil),               // 62: cutwater.CutRangeRequest
-	(*MergeIntent)(nil),                   // 63: cutwater.MergeIntent
-	(*StagedImport)(nil),                  // 64: cutwater.StagedImport
-	(*ShardDescriptor)(nil),               // 65: cutwater.ShardDescriptor
-	(*BulkScanResponse)(nil),              // 66: cutwater.BulkScanResponse
-	(*CutRangeResponse)(nil),              // 67: cutwater.CutRangeResponse
-	(*Checkpoint)(nil),                    // 68: cutwater.Checkpoint
-	(*RunList)(nil),                       // 69: cutwater.RunList
-	(*CoordinatorPosition)(nil),           // 70: cutwater.CoordinatorPosition
-	(*ShardState)(nil),                    // 71: cutwater.ShardState
-	(*BackupChunk)(nil),                   // 72: cutwater.BackupChunk
-	(*TimestampRequest)(nil),              // 73: cutwater.TimestampRequest
-	(*TimestampResponse)(nil),             // 74: cutwater.TimestampResponse
+	(*QueueReport)(nil),                   // 22: cutwater.QueueReport
+	(*DecideRequest)(nil),                 // 23: cutwater.DecideRequest
+	(*DecideResponse)(nil),                // 24: cutwater.DecideResponse
+	(*ResolveRequest)(nil),                // 25: cutwater.ResolveRequest
+	(*ClaimRequest)(nil),                  // 26: cutwater.ClaimRequest
+	(*ClaimResponse)(nil),                 // 27: cutwater.ClaimResponse
+	(*NotifiedRow)(nil),                   // 28: cutwater.NotifiedRow
+	(*RenewClaimRequest)(nil),             // 29: cutwater.RenewClaimRequest
+	(*FinishClaimRequest)(nil),            // 30: cutwater.FinishClaimRequest
+	(*DescribeRequest)(nil),               // 31: cutwater.DescribeRequest
+	(*CoordinatorGroup)(nil),              // 32: cutwater.CoordinatorGroup
+	(*StoreDescription)(nil),              // 33: cutwater.StoreDescription
+	(*ReplicaDescription)(nil),            // 34: cutwater.ReplicaDescription
+	(*OfferLeadershipRequest)(nil),        // 35: cutwater.OfferLeadershipRequest
+	(*AwaitRetryRequest)(nil),             // 36: cutwater.AwaitRetryRequest
+	(*ProgressRequest)(nil),               // 37: cutwater.ProgressRequest
+	(*ProgressResponse)(nil),              // 38: cutwater.ProgressResponse
+	(*InspectRequest)(nil),                // 39: cutwater.InspectRequest
+	(*InspectResponse)(nil),               // 40: cutwater.InspectResponse
+	(*InspectedEntry)(nil),                // 41: cutwater.InspectedEntry
+	(*BlockedRow)(nil),                    // 42: cutwater.BlockedRow
+	(*SampleRequest)(nil),                 // 43: cutwater.SampleRequest
+	(*SampleResponse)(nil),                // 44: cutwater.SampleResponse
+	(*SplitRequest)(nil),                  // 45: cutwater.SplitRequest
+	(*MergeRequest)(nil),                  // 46: cutwater.MergeRequest
+	(*MoveRequest)(nil),                   // 47: cutwater.MoveRequest
+	(*AwaitMovesRequest)(nil),             // 48: cutwater.AwaitMovesRequest
+	(*TransferLeaderRequest)(nil),         // 49: cutwater.TransferLeaderRequest
+	(*BackupCursor)(nil),                  // 50: cutwater.BackupCursor
+	(*BackupRequest)(nil),                 // 51: cutwater.BackupRequest
+	(*BackupResponse)(nil),                // 52: cutwater.BackupResponse
+	(*OccupancyRequest)(nil),              // 53: cutwater.OccupancyRequest
+	(*OccupancyResponse)(nil),             // 54: cutwater.OccupancyResponse
+	(*ObservedColumn)(nil),                // 55: cutwater.ObservedColumn
+	(*SafePointCommand)(nil),              // 56: cutwater.SafePointCommand
+	(*MergeCommand)(nil),                  // 57: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),               // 58: cutwater.ChecksumCommand
+	(*RemoveObserverCommand)(nil),         // 59: cutwater.RemoveObserverCommand
+	(*RestoreState)(nil),                  // 60: cutwater.RestoreState
+	(*ImportCommand)(nil),                 // 61: cutwater.ImportCommand
+	(*BulkScanRequest)(nil),               // 62: cutwater.BulkScanRequest
+	(*CutRangeRequest)(nil),               // 63: cutwater.CutRangeRequest
+	(*MergeIntent)(nil),                   // 64: cutwater.MergeIntent
+	(*StagedImport)(nil),                  // 65: cutwater.StagedImport
+	(*ShardDescriptor)(nil),               // 66: cutwater.ShardDescriptor
+	(*BulkScanResponse)(nil),              // 67: cutwater.BulkScanResponse
+	(*CutRangeResponse)(nil),              // 68: cutwater.CutRangeResponse
+	(*Checkpoint)(nil),                    // 69: cutwater.Checkpoint
+	(*RunList)(nil),                       // 70: cutwater.RunList
+	(*CoordinatorPosition)(nil),           // 71: cutwater.CoordinatorPosition
+	(*ShardState)(nil),                    // 72: cutwater.ShardState
+	(*BackupChunk)(nil),                   // 73: cutwater.BackupChunk
+	(*TimestampRequest)(nil),              // 74: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),             // 75: cutwater.TimestampResponse
 }
 var file_cutwater_store_proto_depIdxs = []int32{
 	7,  // 0: cutwater.RequestBatch.requests:type_name -> cutwater.Request
@@ -5191,100 +5279,101 @@ var file_cutwater_store_proto_depIdxs = []int32{
 	17, // 2: cutwater.Request.read:type_name -> cutwater.ReadRequest
 	19, // 3: cutwater.Request.prewrite:type_name -> cutwater.PrewriteRequest
 	20, // 4: cutwater.Request.conditional_write:type_name -> cutwater.ConditionalWriteRequest
-	22, // 5: cutwater.Request.decide:type_name -> cutwater.DecideRequest
-	24, // 6: cutwater.Request.resolve:type_name -> cutwater.ResolveRequest
-	28, // 7: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
-	29, // 8: cutwater.Request.finish_claim:type_name -> cutwater.FinishClaimRequest
-	36, // 9: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
-	54, // 10: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
-	55, // 11: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
-	44, // 12: cutwater.Request.split:type_name -> cutwater.SplitRequest
-	45, // 13: cutwater.Request.merge:type_name -> cutwater.MergeRequest
-	56, // 14: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
-	46, // 15: cutwater.Request.move:type_name -> cutwater.MoveRequest
-	48, // 16: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
-	57, // 17: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
-	35, // 18: cutwater.Request.await_retry:type_name -> cutwater.AwaitRetryRequest
-	58, // 19: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
-	38, // 20: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
-	50, // 21: cutwater.Request.backup:type_name -> cutwater.BackupRequest
-	52, // 22: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
-	59, // 23: cutwater.Request.restore:type_name -> cutwater.RestoreState
-	60, // 24: cutwater.Request.import:type_name -> cutwater.ImportCommand
+	23, // 5: cutwater.Request.decide:type_name -> cutwater.DecideRequest
+	25, // 6: cutwater.Request.resolve:type_name -> cutwater.ResolveRequest
+	29, // 7: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
+	30, // 8: cutwater.Request.finish_claim:type_name -> cutwater.FinishClaimRequest
+	37, // 9: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
+	55, // 10: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
+	56, // 11: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
+	45, // 12: cutwater.Request.split:type_name -> cutwater.SplitRequest
+	46, // 13: cutwater.Request.merge:type_name -> cutwater.MergeRequest
+	57, // 14: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
+	47, // 15: cutwater.Request.move:type_name -> cutwater.MoveRequest
+	49, // 16: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
+	58, // 17: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
+	36, // 18: cutwater.Request.await_retry:type_name -> cutwater.AwaitRetryRequest
+	59, // 19: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
+	39, // 20: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
+	51, // 21: cutwater.Request.backup:type_name -> cutwater.BackupRequest
+	53, // 22: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
+	60, // 23: cutwater.Request.restore:type_name -> cutwater.RestoreState
+	61, // 24: cutwater.Request.import:type_name -> cutwater.ImportCommand
 	10, // 25: cutwater.Request.read_candidates:type_name -> cutwater.CandidatesRequest
-	61, // 26: cutwater.Request.bulk_scan:type_name -> cutwater.BulkScanRequest
-	62, // 27: cutwater.Request.cut_range:type_name -> cutwater.CutRangeRequest
-	42, // 28: cutwater.Request.sample:type_name -> cutwater.SampleRequest
-	47, // 29: cutwater.Request.await_moves:type_name -> cutwater.AwaitMovesRequest
-	25, // 30: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
-	63, // 31: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
-	57, // 32: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
-	34, // 33: cutwater.Request.offer_leadership:type_name -> cutwater.OfferLeadershipRequest
-	30, // 34: cutwater.Request.describe:type_name -> cutwater.DescribeRequest
-	64, // 35: cutwater.Request.stage_import:type_name -> cutwater.StagedImport
-	65, // 36: cutwater.Request.read_checkpoint:type_name -> cutwater.ShardDescriptor
+	62, // 26: cutwater.Request.bulk_scan:type_name -> cutwater.BulkScanRequest
+	63, // 27: cutwater.Request.cut_range:type_name -> cutwater.CutRangeRequest
+	43, // 28: cutwater.Request.sample:type_name -> cutwater.SampleRequest
+	48, // 29: cutwater.Request.await_moves:type_name -> cutwater.AwaitMovesRequest
+	26, // 30: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
+	64, // 31: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
+	58, // 32: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
+	35, // 33: cutwater.Request.offer_leadership:type_name -> cutwater.OfferLeadershipRequest
+	31, // 34: cutwater.Request.describe:type_name -> cutwater.DescribeRequest
+	65, // 35: cutwater.Request.stage_import:type_name -> cutwater.StagedImport
+	66, // 36: cutwater.Request.read_checkpoint:type_name -> cutwater.ShardDescriptor
 	8,  // 37: cutwater.Response.announcement:type_name -> cutwater.LeaderAnnouncement
 	13, // 38: cutwater.Response.failure:type_name -> cutwater.Failure
 	18, // 39: cutwater.Response.read:type_name -> cutwater.ReadResponse
 	21, // 40: cutwater.Response.conditional_write:type_name -> cutwater.ConditionalWriteResponse
-	23, // 41: cutwater.Response.decide:type_name -> cutwater.DecideResponse
-	37, // 42: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
-	26, // 43: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
-	65, // 44: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
-	39, // 45: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
-	51, // 46: cutwater.Response.backup:type_name -> cutwater.BackupResponse
-	53, // 47: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
+	24, // 41: cutwater.Response.decide:type_name -> cutwater.DecideResponse
+	38, // 42: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
+	27, // 43: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
+	66, // 44: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
+	40, // 45: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
+	52, // 46: cutwater.Response.backup:type_name -> cutwater.BackupResponse
+	54, // 47: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
 	11, // 48: cutwater.Response.candidates:type_name -> cutwater.CandidatesResponse
 	12, // 49: cutwater.Response.stored_replica:type_name -> cutwater.StoredReplica
-	66, // 50: cutwater.Response.bulk_scan:type_name -> cutwater.BulkScanResponse
-	67, // 51: cutwater.Response.cut_range:type_name -> cutwater.CutRangeResponse
-	32, // 52: cutwater.Response.description:type_name -> cutwater.StoreDescription
-	43, // 53: cutwater.Response.sample:type_name -> cutwater.SampleResponse
-	49, // 54: cutwater.CandidatesResponse.resume:type_name -> cutwater.BackupCursor
-	68, // 55: cutwater.StoredReplica.checkpoint:type_name -> cutwater.Checkpoint
-	69, // 56: cutwater.StoredReplica.runs:type_name -> cutwater.RunList
+	67, // 50: cutwater.Response.bulk_scan:type_name -> cutwater.BulkScanResponse
+	68, // 51: cutwater.Response.cut_range:type_name -> cutwater.CutRangeResponse
+	33, // 52: cutwater.Response.description:type_name -> cutwater.StoreDescription
+	44, // 53: cutwater.Response.sample:type_name -> cutwater.SampleResponse
+	50, // 54: cutwater.CandidatesResponse.resume:type_name -> cutwater.BackupCursor
+	69, // 55: cutwater.StoredReplica.checkpoint:type_name -> cutwater.Checkpoint
+	70, // 56: cutwater.StoredReplica.runs:type_name -> cutwater.RunList
 	0,  // 57: cutwater.Failure.code:type_name -> cutwater.Failure.Code
 	14, // 58: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
 	15, // 59: cutwater.Failure.conflicts:type_name -> cutwater.Cell
-	65, // 60: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
+	66, // 60: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
 	15, // 61: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
 	16, // 62: cutwater.ReadRequest.start_column:type_name -> cutwater.ColumnAddress
 	15, // 63: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
 	16, // 64: cutwater.ReadResponse.resume_column:type_name -> cutwater.ColumnAddress
 	15, // 65: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
 	1,  // 66: cutwater.ConditionalWriteResponse.outcomes:type_name -> cutwater.ConditionalWriteResponse.Outcome
-	2,  // 67: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
-	3,  // 68: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
-	27, // 69: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
-	15, // 70: cutwater.NotifiedRow.cells:type_name -> cutwater.Cell
-	27, // 71: cutwater.RenewClaimRequest.rows:type_name -> cutwater.NotifiedRow
-	27, // 72: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
-	31, // 73: cutwater.DescribeRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	70, // 74: cutwater.StoreDescription.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	33, // 75: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
-	31, // 76: cutwater.StoreDescription.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	71, // 77: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
-	41, // 78: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
-	4,  // 79: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
-	40, // 80: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
-	54, // 81: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
-	40, // 82: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
-	40, // 83: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
-	58, // 84: cutwater.InspectResponse.observer_removals:type_name -> cutwater.RemoveObserverCommand
-	65, // 85: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
-	72, // 86: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
-	49, // 87: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
-	49, // 88: cutwater.OccupancyRequest.ignored_rows:type_name -> cutwater.BackupCursor
-	59, // 89: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
-	5,  // 90: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
-	73, // 91: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	6,  // 92: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
-	74, // 93: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	92, // [92:94] is the sub-list for method output_type
-	90, // [90:92] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	22, // 67: cutwater.ConditionalWriteResponse.queue:type_name -> cutwater.QueueReport
+	2,  // 68: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
+	3,  // 69: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
+	28, // 70: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
+	15, // 71: cutwater.NotifiedRow.cells:type_name -> cutwater.Cell
+	28, // 72: cutwater.RenewClaimRequest.rows:type_name -> cutwater.NotifiedRow
+	28, // 73: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
+	32, // 74: cutwater.DescribeRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	71, // 75: cutwater.StoreDescription.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	34, // 76: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
+	32, // 77: cutwater.StoreDescription.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	72, // 78: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
+	42, // 79: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
+	4,  // 80: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
+	41, // 81: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
+	55, // 82: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
+	41, // 83: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
+	41, // 84: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
+	59, // 85: cutwater.InspectResponse.observer_removals:type_name -> cutwater.RemoveObserverCommand
+	66, // 86: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
+	73, // 87: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
+	50, // 88: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
+	50, // 89: cutwater.OccupancyRequest.ignored_rows:type_name -> cutwater.BackupCursor
+	60, // 90: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
+	5,  // 91: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
+	74, // 92: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	6,  // 93: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
+	75, // 94: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	93, // [93:95] is the sub-list for method output_type
+	91, // [91:93] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_store_proto_init() }
@@ -5340,7 +5429,7 @@ func file_cutwater_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_store_proto_rawDesc), len(file_cutwater_store_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

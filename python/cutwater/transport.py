@@ -45,6 +45,8 @@ class CutwaterError(Exception):
         super().__init__(f"{code}: {message}")
         self.code, self.message, self.status = code, message, status
         self.is_retryable = is_shard_outage or code in RETRYABLE_CODES or status in RETRYABLE_STATUSES
+        # The Retry-After header of the response, or 0.
+        self.retry_after_seconds = 0.0
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A process pool pickles the error of a task."""
@@ -65,9 +67,9 @@ class Backoff:
     def wait_or_raise(self, error: CutwaterError) -> None:
         """Raise error if it is permanent, or if the timeout has passed since the first failure."""
         self._deadline = self._deadline or time.monotonic() + self._timeout_seconds
-        if not error.is_retryable or time.monotonic() >= self._deadline:
+        if not error.is_retryable or (remaining_seconds := self._deadline - time.monotonic()) <= 0:
             raise error
-        time.sleep(self._delay_seconds * random.uniform(0.5, 1))
+        time.sleep(min(error.retry_after_seconds, remaining_seconds) + self._delay_seconds * random.uniform(0.5, 1))
         self._delay_seconds = min(2 * self._delay_seconds, MAX_RETRY_DELAY_SECONDS)
 
 
@@ -150,7 +152,9 @@ class Transport:
         try:
             with self.pool.request(method, f"{self._endpoint}/v1/{path}?{query}", body=parts, headers=headers, preload_content=False) as response:
                 if response.status != 200 and not (response.status == STATUS_PART_STORED and "Cutwater-Upload-Part" in headers):
-                    raise parse_error(response.read(), response.status)
+                    failure = parse_error(response.read(), response.status)
+                    failure.retry_after_seconds = urllib3.Retry().get_retry_after(response) or 0.0
+                    raise failure
                 yield response
         except (urllib3.exceptions.HTTPError, json.JSONDecodeError) as error:
             is_untrusted = any(isinstance(argument, ssl.SSLCertVerificationError) for argument in error.args)

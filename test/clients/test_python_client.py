@@ -276,6 +276,19 @@ class ClientTest(unittest.TestCase):
             self.assertRaisesRegex(CutwaterError, "overloaded", transport.fetch_json, "POST", "changes", {}, bytes(1 << 20))
         self.assertEqual(len(delays), 20 + 6)
 
+    def test_retry_waits_for_retry_after_within_the_retry_timeout(self) -> None:
+        for retry_timeout_seconds, expected_seconds in [(60, 7), (3, 3)]:
+            delays: list[float] = []
+            refusal = build_response(429)
+            refusal.headers["Retry-After"] = "7"
+            with (
+                mock.patch("cutwater.transport.time", mock.Mock(sleep=delays.append, monotonic=lambda: 1)),
+                mock.patch.object(urllib3.PoolManager, "request", side_effect=[refusal, build_response(200)]),
+            ):
+                transport = Transport(self.cluster.endpoint, None, None, retry_timeout_seconds)
+                self.assertEqual(transport.fetch_json("POST", "ingest", {}, b"{}"), {})
+            self.assertAlmostEqual(sum(delays), expected_seconds, delta=0.11)
+
     def test_small_upload_does_not_overtake_large_one_that_waits(self) -> None:
         """The small call starts in the first delay of the large one, which continues once the small call waits or returns."""
         transport, admitted_paths = Transport(self.cluster.endpoint, None, None, 60), []

@@ -13,7 +13,9 @@ import (
 	"github.com/cutwater/cutwater/internal/network/routing"
 	"github.com/cutwater/cutwater/internal/network/rpc"
 	"github.com/cutwater/cutwater/internal/process/singlecore"
+	"github.com/cutwater/cutwater/internal/protocol/drainrate"
 	"github.com/cutwater/cutwater/linkindex"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // blockedPageAge is how long a page may occupy the queue while its shard does not answer.
@@ -53,6 +55,13 @@ func (b *batch) writePages(isPaced bool) {
 	ctx, cancel := context.WithCancelCause(b.batcher.ctx)
 	defer cancel(nil)
 	ctx = routing.WithUploadObserver(ctx, func() { b.lastUpload.Store(int64(time.Since(b.startTime))) })
+	ctx = drainrate.WithReportHandler(ctx, func(firstRow string, rowCount, byteCount int, report *pb.QueueReport) {
+		if config.IsBulk {
+			// The stores pace bulk writes themselves, by a lower target.
+			report = nil
+		}
+		b.batcher.admission.recordWrite(config.FindShardID(firstRow), getCost(rowCount, byteCount), report)
+	})
 	versions := make([]linkindex.Version, len(b.pages))
 	timeout, byteCount := config.WriteTimeout, int64(0)
 	for index, page := range b.pages {

@@ -10,7 +10,6 @@ import (
 	"container/list"
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -53,6 +52,8 @@ type Config struct {
 	SubmitPages func(context.Context, client.WriteOptions, []linkindex.Version, func([]linkindex.PageResult))
 	// FindShardID takes the result of linkindex.Version.GetRow. It must not block.
 	FindShardID func(row string) uint64
+	// GetRankingLag is linkindex.Index.GetRankingQueueLag.
+	GetRankingLag func() time.Duration
 	// GetSchedule returns the cluster's present schedule.
 	GetSchedule func() pacing.Schedule
 	// GetTimeoutExtension, if not nil, returns what a delayed coordinator or an election on slow
@@ -65,9 +66,10 @@ type Config struct {
 
 // Batcher groups the pages of submissions into batches. It is safe for concurrent use.
 type Batcher struct {
-	ctx      context.Context
-	config   Config
-	capacity *semaphore.Weighted
+	ctx       context.Context
+	config    Config
+	capacity  *semaphore.Weighted
+	admission *admission
 	// expansionSlots bounds the calls of Submission.RunWithExpansionSlot in progress.
 	expansionSlots *semaphore.Weighted
 	batches        sync.WaitGroup
@@ -93,6 +95,7 @@ type Batcher struct {
 // NewBatcher returns a batcher that fails all its pages once ctx ends.
 func NewBatcher(ctx context.Context, config Config) *Batcher {
 	b := &Batcher{ctx: ctx, config: config, capacity: semaphore.NewWeighted(config.MaxQueuedBytes), overloads: map[uint64]*shardOverload{}}
+	b.admission = newAdmission(config)
 	b.expansionSlots = semaphore.NewWeighted(max(1, config.MaxQueuedBytes/crawl.MaxLinkBytesPerPage))
 	b.pacer = pacer{schedule: config.GetSchedule(), lastSend: time.Now()}
 	b.mutex.Lock()
@@ -137,10 +140,6 @@ func (b *Batcher) CheckAdmission() error {
 		return newOverloadError("ingest queue holds %d bytes, limit for new requests is %d", b.queuedBytes, b.config.AdmissionBytes)
 	}
 	return nil
-}
-
-func newOverloadError(format string, arguments ...any) error {
-	return &api.Error{StatusCode: api.GetStatusCode(api.CodeOverloaded), Code: api.CodeOverloaded, Message: fmt.Sprintf(format, arguments...)}
 }
 
 // addPage takes over page, for which capacity has been acquired.

@@ -148,7 +148,7 @@ func TestLargePageHasTimeForItsUpload(t *testing.T) {
 		version, err := linkindex.NewVersion(change)
 		require.NoError(t, err)
 		f.setFault(func(ctx context.Context) error { return rpc.Sleep(ctx, 12*time.Second) })
-		submission := f.NewSubmission()
+		submission := f.startSubmission()
 		require.NoError(t, submission.SubmitPage(t.Context(), version))
 		_, err = submission.WaitForPages(t.Context())
 		require.NoError(t, err)
@@ -169,7 +169,7 @@ func TestPagesWaitBehindBacklogOnlyWhileItDrains(t *testing.T) {
 			})
 			f.config.Expansion.windowBytes = 1 << 30
 			f.config.Expansion.getProcessed = func(context.Context) (client.Timestamp, error) { return math.MaxUint64, nil }
-			submission, startTime := f.NewSubmission(), time.Now()
+			submission, startTime := f.startSubmission(), time.Now()
 			for pageIndex := range pageCount {
 				change := &crawl.Change{URL: fmt.Sprintf("http://a.org/%d", pageIndex), FetchedAt: time.Unix(1, 0), Kind: crawl.KindLive}
 				for linkIndex := range 500 {

@@ -22,7 +22,7 @@ func (f *fixture) submitLargePages(host string, pageCount int) *Submission {
 	for index := range links {
 		links[index].URL = fmt.Sprintf("http://%s/%04d", host, index)
 	}
-	submission := f.NewSubmission()
+	submission := f.startSubmission()
 	for index := range pageCount {
 		url := fmt.Sprintf("http://%s/%d%s", host, index, strings.Repeat("a", 2000))
 		version, err := linkindex.NewVersion(&crawl.Change{URL: url, FetchedAt: time.Unix(1, 0), Kind: crawl.KindLive, Links: links})

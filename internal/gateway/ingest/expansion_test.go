@@ -116,7 +116,7 @@ func TestExpansionsInProgressAreBounded(t *testing.T) {
 		release := make(chan struct{})
 		for range 4 * slotCount {
 			calls.Go(func() {
-				assert.NoError(t, f.NewSubmission().RunWithExpansionSlot(t.Context(), func() error {
+				assert.NoError(t, f.startSubmission().RunWithExpansionSlot(t.Context(), func() error {
 					startedCount.Add(1)
 					<-release
 					return nil

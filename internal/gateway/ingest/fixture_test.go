@@ -52,7 +52,8 @@ func runBatcherTest(t *testing.T, limits Limits, test func(*testing.T, *fixture)
 		f := &fixture{t: t, cancel: cancel}
 		f.Batcher = NewBatcher(ctx, Config{
 			Limits: limits, SubmitPages: f.submitPages, Expansion: NewExpansionWindow(ctx, nil, nil), GetSchedule: func() pacing.Schedule { return testSchedule },
-			FindShardID: func(row string) uint64 { return 1 + uint64(strings.Count(row, "org")) },
+			GetRankingLag: func() time.Duration { return 0 },
+			FindShardID:   func(row string) uint64 { return 1 + uint64(strings.Count(row, "org")) },
 		})
 		defer f.WaitForBatches()
 		defer cancel(nil)
@@ -105,7 +106,11 @@ func (f *fixture) getStatus() (status api.IngestStatus) {
 
 // sendRequest submits tombstones for pageCount pages of each host.
 func (f *fixture) sendRequest(pageCount int, hosts ...string) error {
-	submission := f.NewSubmission()
+	submission, err := f.NewSubmission(context.Background(), -1)
+	if err != nil {
+		return err
+	}
+	defer submission.EndInput()
 	for index := range pageCount * len(hosts) {
 		url := fmt.Sprintf("http://%s/%d", hosts[index%len(hosts)], index)
 		version, err := linkindex.NewVersion(&crawl.Change{URL: url, FetchedAt: time.Unix(1, 0), Kind: crawl.KindDeleted})
@@ -134,4 +139,10 @@ func requireOverloaded(t *testing.T, err error) {
 	var failure *api.Error
 	require.ErrorAs(t, err, &failure)
 	require.Equal(t, api.CodeOverloaded, failure.Code)
+}
+
+func (f *fixture) startSubmission() *Submission {
+	submission, err := f.NewSubmission(context.Background(), -1)
+	assert.NoError(f.t, err)
+	return submission
 }

@@ -12,13 +12,11 @@ type shardOverload struct {
 
 // checkShard refuses a page of a request that began during the present overload of its shard.
 // Earlier requests are slowed instead, and bulk requests always are.
-func (b *Batcher) checkShard(page *pendingPage) error {
+func (b *Batcher) checkShard(shardID uint64, page *pendingPage) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if len(b.overloads) == 0 || b.config.IsBulk {
-		return nil
-	}
-	if overload := b.overloads[b.config.FindShardID(page.version.GetRow())]; overload != nil && overload.startTime.Before(page.submission.startTime) {
+	overload := b.overloads[shardID]
+	if overload != nil && !b.config.IsBulk && overload.startTime.Before(page.submission.startTime) {
 		return newOverloadError("page %s: accepted pages are waiting for its shard: %v", page.version.GetURL(), overload.lastError)
 	}
 	return nil

@@ -38,7 +38,7 @@ func TestPagesWaitBehindBacklogThatDrainsSlowly(t *testing.T) {
 		})
 		f.config.Expansion.windowBytes = 1 << 30
 		f.config.Expansion.getProcessed = func(context.Context) (client.Timestamp, error) { return math.MaxUint64, nil }
-		submission := f.NewSubmission()
+		submission := f.startSubmission()
 		for pageIndex := range pageCount {
 			require.NoError(t, submission.SubmitPage(t.Context(), newLargeVersion(t, pageIndex, 500)))
 		}
@@ -51,7 +51,7 @@ func TestPagesWaitBehindBacklogThatDrainsSlowly(t *testing.T) {
 func TestLaterPagesDoNotPostponeTimeout(t *testing.T) {
 	runBatcherTest(t, largeLimits, func(t *testing.T, f *fixture) {
 		f.setFault(blockUntilDone)
-		submission, startTime := f.NewSubmission(), time.Now()
+		submission, startTime := f.startSubmission(), time.Now()
 		require.NoError(t, submission.SubmitPage(t.Context(), newLargeVersion(t, 0, 1)))
 		time.Sleep(blockedPageAge)
 		f.setFault(func(ctx context.Context) error { return rpc.Sleep(ctx, 2*blockedPageAge) })

@@ -39,14 +39,20 @@ type Outcome struct {
 	Committed, Unchanged int64
 }
 
-// Submission tracks the pages of one request. One goroutine calls SubmitPage and
-// then WaitForPages.
+// Submission tracks the pages of one request. One goroutine calls SubmitPage, and then EndInput and
+// WaitForPages.
 type Submission struct {
 	batcher   *Batcher
 	capacity  *semaphore.Weighted
 	startTime time.Time
 	// refusal is the error with which the expansion window has refused a page.
 	refusal error
+	// bodyBytes is positive if the pages come from a body of that size.
+	bodyBytes int64
+	// cost is that of the submitted pages, and prepaidCost what admission has charged.
+	cost, prepaidCost float64
+	// usedShards has the IDs of the shards of those pages.
+	usedShards map[uint64]bool
 
 	mutex sync.Mutex
 	// referenceCount is the number of pending pages, plus 1 until WaitForPages.
@@ -57,10 +63,18 @@ type Submission struct {
 	firstErr       error
 }
 
-// NewSubmission returns a submission without pages.
-func (b *Batcher) NewSubmission() *Submission {
-	return &Submission{batcher: b, startTime: time.Now(), capacity: semaphore.NewWeighted(b.config.MaxRequestBytes), referenceCount: 1, done: make(chan struct{})}
+// NewSubmission returns a submission without pages, once the cluster has capacity for a body of bodyBytes, which is
+// negative if unknown. If that is not soon, it returns an error with api.CodeOverloaded and the time to retry.
+func (b *Batcher) NewSubmission(ctx context.Context, bodyBytes int64) (*Submission, error) {
+	s := &Submission{
+		batcher: b, startTime: time.Now(), capacity: semaphore.NewWeighted(b.config.MaxRequestBytes),
+		referenceCount: 1, done: make(chan struct{}),
+	}
+	return s, b.admission.admitRequest(ctx, s, bodyBytes)
 }
+
+// EndInput is called once, after the last SubmitPage, even if that has failed.
+func (s *Submission) EndInput() { s.batcher.admission.finishRequest(s) }
 
 // SubmitPage queues version. It blocks while the queue or the submission's share of it is
 // full. It fails if ctx ends, or if the shard has been overloaded since before the submission began.
@@ -68,7 +82,11 @@ func (b *Batcher) NewSubmission() *Submission {
 // large ones are refused without a wait, and WaitForPages fails.
 func (s *Submission) SubmitPage(ctx context.Context, version linkindex.Version) (err error) {
 	page := &pendingPage{version: version, submission: s, byteCount: int64(version.CountBytes() + pageOverheadBytes)}
-	if err := s.batcher.checkShard(page); err != nil {
+	shardID := s.batcher.config.FindShardID(version.GetRow())
+	if err := s.batcher.checkShard(shardID, page); err != nil {
+		return err
+	}
+	if err := s.batcher.admission.admitPage(ctx, s, shardID, version); err != nil {
 		return err
 	}
 	expansion := s.batcher.config.Expansion

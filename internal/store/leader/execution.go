@@ -91,7 +91,7 @@ func (e *execution) finishOperation(err error) {
 	e.recordEvent(err)
 	response := &pb.Response{Decide: e.outcome}
 	if write, isConditional := e.operation.(*concurrency.ConditionalWrite); isConditional {
-		response.ConditionalWrite = write.Response
+		response.ConditionalWrite, write.Response.Queue = write.Response, e.leader.queueReport.Load()
 	}
 	e.Stream.Respond(e.Call, response, err)
 }

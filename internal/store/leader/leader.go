@@ -67,6 +67,8 @@ type Leader struct {
 	isExpiringAdmissions bool
 	// bulkWindows is by observer.
 	bulkWindows map[string]*notification.BulkWindow
+	// queueReport is that of the last maintenance pass, or nil. Responses share it.
+	queueReport atomic.Pointer[pb.QueueReport]
 }
 
 // NewLeader indexes the applied state of r, whose notifications are in queues. It must run on

@@ -84,6 +84,7 @@ func (l *Leader) runMaintenance(now time.Time) {
 	defer l.mutex.Unlock()
 	l.indexes.Locks.ExpireOldCommits(now)
 	l.sweepLocks(now)
+	l.queueReport.Store(l.indexes.Notifications.MeasureSlowestQueue(now))
 	l.reads.mutex.Lock()
 	defer l.reads.mutex.Unlock()
 	l.reads.load.updateRate(now)

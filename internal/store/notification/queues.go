@@ -192,6 +192,25 @@ func (s *Queues) GetProgress(column *pb.ObservedColumn, start, end []byte, stabl
 	return response
 }
 
+// MeasureSlowestQueue reports on the observer whose ready rows have waited longest, or returns nil if there is none.
+// It ignores the observers that do not throttle writes, and those with a backfill, which keeps their queues full.
+func (s *Queues) MeasureSlowestQueue(now time.Time) (slowest *pb.QueueReport) {
+	for _, column := range s.Columns {
+		q := s.byObserver[column.Observer]
+		if q == nil || !column.ThrottlesWrites || len(column.BackfillRow) > 0 {
+			continue
+		}
+		var wait time.Duration
+		if queuedAt, exists := s.GetOldestReady(column.Observer); exists {
+			wait = max(now.Sub(queuedAt), 0)
+		}
+		if report := q.readyMeter.CreateReport(len(q.ready), wait, now); slowest == nil || report.WaitMs > slowest.WaitMs {
+			slowest = report
+		}
+	}
+	return slowest
+}
+
 // Inspect lists the notifications in memory of the rows [start, end), in no order.
 func (s *Queues) Inspect(start, end []byte) (entries []*pb.InspectedEntry) {
 	for observer, q := range s.byObserver {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cutwater/cutwater/client"
@@ -31,6 +32,8 @@ type watermarkHistory struct {
 	firstStage []watermark
 	// bothStages ascends in both fields.
 	bothStages []watermark
+	// queueLag is the result of GetQueueLag.
+	queueLag atomic.Int64
 }
 
 // enterTimeline must be called with the mutex held.
@@ -92,9 +95,15 @@ func (v *Views) FollowWatermark(ctx context.Context) {
 	}
 }
 
+// GetQueueLag returns how long the oldest update had waited for the second stage at the last sample. It counts only
+// what less ingest would cure: it ignores quarantined buckets, and is zero during a fill and while a shard or a bucket
+// is unavailable. It sends no request.
+func (v *Views) GetQueueLag() time.Duration { return time.Duration(v.watermarks.queueLag.Load()) }
+
 // SampleWatermark is one step of FollowWatermark.
 func (v *Views) SampleWatermark(ctx context.Context) error {
-	timeline := v.cluster.GetTimeline()
+	timeline, queueLag := v.cluster.GetTimeline(), time.Duration(0)
+	defer func() { v.watermarks.queueLag.Store(int64(queueLag)) }()
 	if state, err := v.GetState(ctx); err != nil || state.Phase != PhaseComplete {
 		return err
 	}
@@ -102,15 +111,22 @@ func (v *Views) SampleWatermark(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// Visible is allocated after the reports of both stages, and so holds for both.
-	second, err := observer.GetWatermark(ctx, v.cluster, v.Observer())
+	second, err := observer.GetProgress(ctx, v.cluster, v.Observer())
 	if err != nil {
 		return err
 	}
+	// Allocated after the reports of both stages, it holds for both.
+	visible, err := v.cluster.AllocateTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	if second.BlockedCount == second.QuarantinedCount && second.ProcessedExceptQuarantined != 0 {
+		queueLag = second.Stable.Time().Sub(second.ProcessedExceptQuarantined.Time())
+	}
 	v.updateHistory(timeline, func(h *watermarkHistory) {
-		h.firstStage = append(h.firstStage[:min(len(h.firstStage), maxSampleCount)], watermark{first.Processed, second.Visible})
+		h.firstStage = append(h.firstStage[:min(len(h.firstStage), maxSampleCount)], watermark{first.Processed, visible})
 		for ; len(h.firstStage) > 0 && h.firstStage[0].visible <= second.Processed; h.firstStage = h.firstStage[1:] {
-			h.insertWatermark(watermark{h.firstStage[0].processed, second.Visible})
+			h.insertWatermark(watermark{h.firstStage[0].processed, visible})
 		}
 	})
 	return nil
