@@ -215,7 +215,9 @@ func (s *conditionalSet) buildRequest(rows []conditionalRow) *pb.Request {
 func (s *conditionalSet) reportOutcomes(ctx context.Context, rows []conditionalRow, response *pb.ConditionalWriteResponse) {
 	results := make([]SetResult, 0, len(rows))
 	var ambiguous []ambiguousResult
-	firstRow, byteCount := rows[0].Row, 0
+	if handleReport := drainrate.GetReportHandler(ctx); handleReport != nil {
+		handleReport(rows[0].Row, response.Queue)
+	}
 	for index, outcome := range response.Outcomes {
 		row := &rows[index]
 		if row.unanswered.removeLast(); outcome == pb.ConditionalWriteResponse_LOCKED {
@@ -227,11 +229,7 @@ func (s *conditionalSet) reportOutcomes(ctx context.Context, rows []conditionalR
 		} else {
 			results = append(results, result)
 		}
-		byteCount += len(row.Row) + len(row.Value)
 		*row = conditionalRow{}
-	}
-	if handleReport := drainrate.GetReportHandler(ctx); handleReport != nil && byteCount > 0 {
-		handleReport(firstRow, len(results)+len(ambiguous), byteCount, response.Queue)
 	}
 	if len(ambiguous) > 0 {
 		s.retries.Go(func() { s.resolveWriters(ctx, ambiguous) })

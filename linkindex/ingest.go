@@ -59,9 +59,6 @@ func (v Version) IsDeletion() bool { return v.kind == crawl.KindDeleted }
 // CountBytes returns the bytes of memory that v refers to.
 func (v Version) CountBytes() int { return len(v.url) + len(v.row) + cap(v.value) + cap(v.notModified) }
 
-// CountWrittenBytes returns the size of the row keys and values that SubmitPages sends for v.
-func (v Version) CountWrittenBytes() int { return len(v.row) + len(v.value) + len(v.notModified) }
-
 // CountExpandedBytes estimates the rows that index v, if the page has no earlier version.
 func (v Version) CountExpandedBytes() int { return v.expandedBytes }
 

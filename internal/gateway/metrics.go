@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"math"
 	"sync"
 	"time"
 
@@ -49,14 +48,9 @@ func (s *service) readIngestMetrics(scrape monitor.Scrape) {
 	scrape.AddCounter("gateway_dropped_links_total", "Links dropped from ingested pages.", float64(status.DroppedLinks))
 	scrape.AddCounter("gateway_ingest_transactions_total", "Committed batches of pages.", float64(status.Transactions))
 	scrape.AddGauge("gateway_ingest_queue_bytes", "Accepted changes that are not committed.", float64(status.QueuedBytes))
-	admission, limit := s.liveBatcher.GetAdmissionStatus(), math.Inf(1)
-	if admission.IsLimiting {
-		limit = admission.BytesPerSecond
-	}
+	admission := s.liveBatcher.GetAdmissionStatus()
 	scrape.AddGauge("gateway_admission_limit_bytes_per_second",
-		"Rate of encoded pages that the gateway admits. It is infinite without overload.", limit)
-	scrape.AddGauge("gateway_admission_hot_shards",
-		"Shards that have an admission limit of their own.", float64(admission.HotShardCount))
-	scrape.AddGauge("gateway_claim_wait_seconds",
-		"Time that committed pages have recently waited for a worker.", admission.Wait.Seconds())
+		"Admitted rate; infinite without overload.", admission.BytesPerSecond)
+	scrape.AddGauge("gateway_admission_hot_shards", "Shards with their own limit.", float64(admission.HotShardCount))
+	scrape.AddGauge("gateway_admission_lag_seconds", "Time from admission to indexing.", admission.Lag.Seconds())
 }

@@ -39,10 +39,12 @@ paths:
         valid: check `rejected`. After any other outcome, any subset of the records may be
         committed: send the body again.
 
-        A new request gets 429 before its body is parsed if the gateway's queue is full, and
-        at its first page in a shard for which accepted pages already wait. An admitted request
-        is slowed while it has 8 MiB uncommitted. It gets 429 only if a shard stays overloaded
-        for 5 s, or after waiting 10 s for large buffers or for bulk capacity. A page with over
+        While changes arrive faster than they are indexed, responses are delayed by up to 1 s, and
+        further requests get 429 before their body is parsed. `Retry-After` is when capacity is
+        expected for them. If only some shards lag, a request gets 429 at its first page in one.
+        An admitted request is slowed to the same rate, and while it has 8 MiB uncommitted. It also
+        gets 429 if a shard stays overloaded for 5 s, or after waiting 10 s for large buffers or
+        for bulk capacity. A page with over
         32 KiB of links waits for the indexing of earlier such pages.
 
         The pages of an unavailable shard wait for 10 s, and longer if they are large or the
@@ -1689,7 +1691,7 @@ components:
     RetryableError:
       description: The gateway or the cluster is overloaded (429) or unavailable (503). Repeat the request.
       headers:
-        Retry-After: {required: true, description: Seconds to wait., schema: {type: integer, minimum: 1}}
+        Retry-After: {required: true, description: Seconds until capacity is expected., schema: {type: integer, minimum: 1}}
       content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}
 
   schemas:

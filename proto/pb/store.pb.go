@@ -2495,15 +2495,14 @@ func (x *ConditionalWriteResponse) GetQueue() *QueueReport {
 	return nil
 }
 
-// QueueReport describes the notified rows that no worker has claimed.
+// QueueReport describes the notified rows that are neither blocked nor part of a backfill.
 type QueueReport struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	RowCount uint32                 `protobuf:"varint,1,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
-	// How long the first of them has been queued.
-	WaitMs uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
-	// The rows per second that have recently entered and left the queue.
-	ArrivalRate   float32 `protobuf:"fixed32,3,opt,name=arrival_rate,json=arrivalRate,proto3" json:"arrival_rate,omitempty"`
-	DrainRate     float32 `protobuf:"fixed32,4,opt,name=drain_rate,json=drainRate,proto3" json:"drain_rate,omitempty"`
+	// How long the oldest of them has been queued.
+	AgeMs uint32 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// The same for those that no worker has claimed.
+	ClaimWaitMs   uint32 `protobuf:"varint,3,opt,name=claim_wait_ms,json=claimWaitMs,proto3" json:"claim_wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2545,23 +2544,16 @@ func (x *QueueReport) GetRowCount() uint32 {
 	return 0
 }
 
-func (x *QueueReport) GetWaitMs() uint32 {
+func (x *QueueReport) GetAgeMs() uint32 {
 	if x != nil {
-		return x.WaitMs
+		return x.AgeMs
 	}
 	return 0
 }
 
-func (x *QueueReport) GetArrivalRate() float32 {
+func (x *QueueReport) GetClaimWaitMs() uint32 {
 	if x != nil {
-		return x.ArrivalRate
-	}
-	return 0
-}
-
-func (x *QueueReport) GetDrainRate() float32 {
-	if x != nil {
-		return x.DrainRate
+		return x.ClaimWaitMs
 	}
 	return 0
 }
@@ -4981,13 +4973,11 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\x02\x12\r\n" +
 	"\tIDENTICAL\x10\x03\x12\r\n" +
-	"\tUNORDERED\x10\x04\"\x85\x01\n" +
+	"\tUNORDERED\x10\x04\"e\n" +
 	"\vQueueReport\x12\x1b\n" +
-	"\trow_count\x18\x01 \x01(\rR\browCount\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12!\n" +
-	"\farrival_rate\x18\x03 \x01(\x02R\varrivalRate\x12\x1d\n" +
-	"\n" +
-	"drain_rate\x18\x04 \x01(\x02R\tdrainRate\"\x98\x02\n" +
+	"\trow_count\x18\x01 \x01(\rR\browCount\x12\x15\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12\"\n" +
+	"\rclaim_wait_ms\x18\x03 \x01(\rR\vclaimWaitMs\"\x98\x02\n" +
 	"\rDecideRequest\x126\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1e.cutwater.DecideRequest.ActionR\x06action\x12'\n" +
 	"\x0fstart_timestamp\x18\x02 \x01(\x04R\x0estartTimestamp\x12)\n" +

@@ -11,7 +11,6 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
-	math "math"
 	unsafe "unsafe"
 )
 
@@ -891,9 +890,8 @@ func (m *QueueReport) CloneVT() *QueueReport {
 	}
 	r := new(QueueReport)
 	r.RowCount = m.RowCount
-	r.WaitMs = m.WaitMs
-	r.ArrivalRate = m.ArrivalRate
-	r.DrainRate = m.DrainRate
+	r.AgeMs = m.AgeMs
+	r.ClaimWaitMs = m.ClaimWaitMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3307,13 +3305,10 @@ func (this *QueueReport) EqualVT(that *QueueReport) bool {
 	if this.RowCount != that.RowCount {
 		return false
 	}
-	if this.WaitMs != that.WaitMs {
+	if this.AgeMs != that.AgeMs {
 		return false
 	}
-	if this.ArrivalRate != that.ArrivalRate {
-		return false
-	}
-	if this.DrainRate != that.DrainRate {
+	if this.ClaimWaitMs != that.ClaimWaitMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6638,20 +6633,13 @@ func (m *QueueReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.DrainRate != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.DrainRate))))
+	if m.ClaimWaitMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClaimWaitMs))
 		i--
-		dAtA[i] = 0x25
+		dAtA[i] = 0x18
 	}
-	if m.ArrivalRate != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.ArrivalRate))))
-		i--
-		dAtA[i] = 0x1d
-	}
-	if m.WaitMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitMs))
+	if m.AgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeMs))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -9655,14 +9643,11 @@ func (m *QueueReport) SizeVT() (n int) {
 	if m.RowCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RowCount))
 	}
-	if m.WaitMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitMs))
+	if m.AgeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgeMs))
 	}
-	if m.ArrivalRate != 0 {
-		n += 5
-	}
-	if m.DrainRate != 0 {
-		n += 5
+	if m.ClaimWaitMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClaimWaitMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15873,9 +15858,9 @@ func (m *QueueReport) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WaitMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeMs", wireType)
 			}
-			m.WaitMs = 0
+			m.AgeMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -15885,33 +15870,30 @@ func (m *QueueReport) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.WaitMs |= uint32(b&0x7F) << shift
+				m.AgeMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 3:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ArrivalRate", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClaimWaitMs", wireType)
 			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
+			m.ClaimWaitMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClaimWaitMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.ArrivalRate = float32(math.Float32frombits(v))
-		case 4:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DrainRate", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.DrainRate = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25845,9 +25827,9 @@ func (m *QueueReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WaitMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeMs", wireType)
 			}
-			m.WaitMs = 0
+			m.AgeMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -25857,33 +25839,30 @@ func (m *QueueReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.WaitMs |= uint32(b&0x7F) << shift
+				m.AgeMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 3:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ArrivalRate", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClaimWaitMs", wireType)
 			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
+			m.ClaimWaitMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClaimWaitMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.ArrivalRate = float32(math.Float32frombits(v))
-		case 4:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DrainRate", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.DrainRate = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

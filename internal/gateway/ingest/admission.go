@@ -9,7 +9,6 @@ import (
 	"github.com/cutwater/cutwater/internal/api"
 	"github.com/cutwater/cutwater/internal/network/rpc"
 	"github.com/cutwater/cutwater/internal/protocol/drainrate"
-	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -25,8 +24,6 @@ const (
 
 // admission applies the decisions of a drainrate.Controller to the requests of one batcher.
 type admission struct {
-	getRankingLag func() time.Duration
-
 	mutex      sync.Mutex
 	controller *drainrate.Controller
 	// sizeRatio is the recent cost of the pages of a request for each byte of its body.
@@ -34,39 +31,38 @@ type admission struct {
 }
 
 func newAdmission(config Config) *admission {
-	lag := maxRankingLag
-	if config.IsBulk {
-		lag = maxBulkRankingLag
+	controllerConfig := drainrate.Config{
+		GetPeriod:     func() time.Duration { return config.GetSchedule().GetPeriod() },
+		GetRankingLag: config.GetRankingLag, MaxRankingLag: maxRankingLag,
 	}
-	return &admission{getRankingLag: config.GetRankingLag, controller: drainrate.NewController(lag), sizeRatio: 0.5}
+	if config.IsBulk {
+		controllerConfig.MaxRankingLag = maxBulkRankingLag
+	}
+	return &admission{controller: drainrate.NewController(controllerConfig), sizeRatio: 0.5}
 }
 
-// getCost estimates the work of indexing pages, in the unit of the controller.
-func getCost(pageCount, byteCount int) float64 {
-	return float64(pageCount*pageOverheadBytes + byteCount)
-}
-
-// waitForDecision calls decide, with the mutex held, until it admits or refuses. subject names what is backlogged.
-func (a *admission) waitForDecision(ctx context.Context, subject string, decide func(time.Time) drainrate.Decision) error {
+// waitForDecision calls decide, with the mutex held, until it admits or refuses s. subject names what is backlogged.
+func (a *admission) waitForDecision(
+	ctx context.Context, s *Submission, subject string, decide func(time.Time) drainrate.Decision,
+) error {
 	for {
 		a.mutex.Lock()
 		decision := decide(time.Now())
 		a.mutex.Unlock()
+		if decision.IsRankingLate {
+			subject = "the ranking views"
+		}
 		if decision.RetryAfter > 0 {
-			if decision.IsRankingLate {
-				subject = "the ranking views"
-			}
-			failure := newOverloadError("changes arrive faster than they are indexed, and earlier ones wait for %s", subject)
+			failure := newOverloadError("changes arrive faster than %s can index them", subject)
 			failure.RetryAfter = decision.RetryAfter
 			return failure
 		}
-		if decision.Delay > 0 {
-			if err := rpc.Sleep(ctx, decision.Delay); err != nil {
-				return fmt.Errorf("wait until earlier changes are indexed: %w", err)
-			}
-		}
 		if !decision.IsHeld {
+			s.responseDelay = max(s.responseDelay, decision.ResponseDelay)
 			return nil
+		}
+		if err := rpc.Sleep(ctx, drainrate.HoldInterval); err != nil {
+			return fmt.Errorf("wait until earlier changes are indexed: %w", err)
 		}
 	}
 }
@@ -74,8 +70,7 @@ func (a *admission) waitForDecision(ctx context.Context, subject string, decide 
 // admitRequest waits for the turn of s, whose body has bodyBytes, or an unknown size if that is negative.
 func (a *admission) admitRequest(ctx context.Context, s *Submission, bodyBytes int64) error {
 	s.bodyBytes, s.usedShards = bodyBytes, map[uint64]bool{}
-	return a.waitForDecision(ctx, "a worker", func(now time.Time) drainrate.Decision {
-		a.controller.RecordRankingLag(a.getRankingLag(), now)
+	return a.waitForDecision(ctx, s, "the cluster", func(now time.Time) drainrate.Decision {
 		if s.prepaidCost = chargeBytes; bodyBytes >= 0 {
 			s.prepaidCost = a.sizeRatio * float64(min(bodyBytes, maxPrepaidBodyBytes))
 		}
@@ -83,11 +78,13 @@ func (a *admission) admitRequest(ctx context.Context, s *Submission, bodyBytes i
 	})
 }
 
-// admitPage waits until the shard of version, and the cluster, have capacity for it.
-func (a *admission) admitPage(ctx context.Context, s *Submission, shardID uint64, version linkindex.Version) error {
-	cost, isFirst := getCost(1, version.CountWrittenBytes()), !s.usedShards[shardID]
-	err := a.waitForDecision(ctx, "a worker in the shard of one of its pages", func(now time.Time) drainrate.Decision {
-		return a.controller.AdmitPage(shardID, cost, isFirst, now)
+// admitPage waits until the shard of page, and the cluster, have capacity for it.
+func (a *admission) admitPage(ctx context.Context, shardID uint64, page *pendingPage) error {
+	s := page.submission
+	// A long body is slowed and not refused, or no attempt might reach its end.
+	cost, mayRefuse := float64(page.byteCount), !s.usedShards[shardID] && s.cost < maxPrepaidBodyBytes
+	err := a.waitForDecision(ctx, s, "the shard of one of these pages", func(now time.Time) drainrate.Decision {
+		return a.controller.AdmitPage(shardID, cost, mayRefuse, now)
 	})
 	if err != nil {
 		s.bodyBytes = 0
@@ -98,29 +95,28 @@ func (a *admission) admitPage(ctx context.Context, s *Submission, shardID uint64
 	if s.cost < s.prepaidCost+chargeBytes {
 		return nil
 	}
-	return a.waitForDecision(ctx, "", func(now time.Time) drainrate.Decision {
-		a.controller.RecordRankingLag(a.getRankingLag(), now)
-		unpaidCost := s.cost - s.prepaidCost
-		s.prepaidCost = s.cost
-		return drainrate.Decision{Delay: a.controller.Charge(unpaidCost, now)}
+	err = a.waitForDecision(ctx, s, "", func(now time.Time) drainrate.Decision {
+		return a.controller.ContinueRequest(s.cost-s.prepaidCost, now)
 	})
+	s.prepaidCost = s.cost
+	return err
 }
 
 // finishRequest settles the difference between what s has paid and submitted.
 func (a *admission) finishRequest(s *Submission) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.controller.Refund(s.prepaidCost-s.cost, time.Now())
+	a.controller.Charge(s.cost-s.prepaidCost, time.Now())
 	if s.bodyBytes > 0 && s.cost > 0 {
 		// Compressed bodies and crawler traps must not make the estimates of other requests excessive.
 		a.sizeRatio += sizeRatioWeight * (min(s.cost/float64(s.bodyBytes), 1) - a.sizeRatio)
 	}
 }
 
-func (a *admission) recordWrite(shardID uint64, cost float64, report *pb.QueueReport) {
+func (a *admission) recordReport(shardID uint64, report *pb.QueueReport, commitLatency time.Duration) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.controller.RecordWrite(shardID, cost, report, time.Now())
+	a.controller.RecordReport(shardID, report, commitLatency, time.Now())
 }
 
 // GetAdmissionStatus returns the limits that apply to the batcher's requests.

@@ -36,6 +36,8 @@ type batch struct {
 	// own pages in memory.
 	pages     []*pendingPage
 	startTime time.Time
+	// gatherTime is how long the first page has waited for startTime.
+	gatherTime time.Duration
 	// element is in Batcher.runningBatches.
 	element *list.Element
 	// lastLateCommit is when a page of this batch or an earlier one last committed after blockedPageAge.
@@ -55,12 +57,12 @@ func (b *batch) writePages(isPaced bool) {
 	ctx, cancel := context.WithCancelCause(b.batcher.ctx)
 	defer cancel(nil)
 	ctx = routing.WithUploadObserver(ctx, func() { b.lastUpload.Store(int64(time.Since(b.startTime))) })
-	ctx = drainrate.WithReportHandler(ctx, func(firstRow string, rowCount, byteCount int, report *pb.QueueReport) {
+	ctx = drainrate.WithReportHandler(ctx, func(row string, report *pb.QueueReport) {
 		if config.IsBulk {
 			// The stores pace bulk writes themselves, by a lower target.
 			report = nil
 		}
-		b.batcher.admission.recordWrite(config.FindShardID(firstRow), getCost(rowCount, byteCount), report)
+		b.batcher.admission.recordReport(config.FindShardID(row), report, time.Since(b.startTime)+b.gatherTime/2)
 	})
 	versions := make([]linkindex.Version, len(b.pages))
 	timeout, byteCount := config.WriteTimeout, int64(0)

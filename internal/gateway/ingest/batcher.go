@@ -174,7 +174,7 @@ func (b *Batcher) sendIfDue() {
 		b.timer.Reset(sendTime.Sub(now))
 		return
 	}
-	next := &batch{batcher: b, pages: b.unsent, startTime: now}
+	next := &batch{batcher: b, pages: b.unsent, startTime: now, gatherTime: now.Sub(b.pacer.firstArrival)}
 	b.unsent, b.unsentBytes, b.pacer.schedule = nil, 0, b.config.GetSchedule()
 	if isEarly {
 		// A tick limits the throughput only of full batches that are less than a tick apart.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/network/rpc"
 	"github.com/cutwater/cutwater/linkindex"
 )
 
@@ -51,6 +52,8 @@ type Submission struct {
 	bodyBytes int64
 	// cost is that of the submitted pages, and prepaidCost what admission has charged.
 	cost, prepaidCost float64
+	// responseDelay slows a sender that is ahead of the admitted rate.
+	responseDelay time.Duration
 	// usedShards has the IDs of the shards of those pages.
 	usedShards map[uint64]bool
 
@@ -86,7 +89,7 @@ func (s *Submission) SubmitPage(ctx context.Context, version linkindex.Version) 
 	if err := s.batcher.checkShard(shardID, page); err != nil {
 		return err
 	}
-	if err := s.batcher.admission.admitPage(ctx, s, shardID, version); err != nil {
+	if err := s.batcher.admission.admitPage(ctx, shardID, page); err != nil {
 		return err
 	}
 	expansion := s.batcher.config.Expansion
@@ -198,6 +201,10 @@ func (s *Submission) WaitForPages(ctx context.Context) (Outcome, error) {
 	}
 	if s.refusal != nil {
 		return Outcome{}, s.refusal
+	}
+	if s.responseDelay > 0 {
+		// The pages are committed, even if ctx ends first.
+		_ = rpc.Sleep(ctx, s.responseDelay)
 	}
 	return s.outcome, nil
 }

@@ -6,9 +6,8 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// ReportHandler takes the response of a shard to the conditional write of rowCount rows, whose keys and values have
-// byteCount. firstRow is the first of them.
-type ReportHandler func(firstRow string, rowCount, byteCount int, report *pb.QueueReport)
+// ReportHandler takes the response of the shard of row to a conditional write.
+type ReportHandler func(row string, report *pb.QueueReport)
 
 type reportHandlerKey struct{}
 

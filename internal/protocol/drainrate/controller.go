@@ -1,230 +1,278 @@
+// Package drainrate admits a gateway's writes at the rate at which workers drain them. It has no I/O, goroutine or
+// clock.
+//
+// The response of a shard to each write says how old its unprocessed rows are. From that a [Controller] knows which
+// of its own admissions are unprocessed, which is its backlog, and how fast they drain. It limits nothing until rows
+// wait for a claim, which shows that the workers are saturated. Then it admits
+//
+//	drain rate + (drain rate × target lag − backlog) / correction time
+//
+// which moves the backlog toward what drains within the target lag. The backlogs and drain rates of all gateways add
+// up to those of the cluster, so any number of gateways keep the same lag, and need no coordination.
+//
+// journal/decisions/admission-by-drain-rate.md has the alternatives and the measurements.
 package drainrate
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
-	// lateWait exceeds the longest round, so a row that has waited longer was passed over by a claim.
+	// sampleInterval separates the measurements of the lag, each of which uses the reports of the last reportLifetime.
+	sampleInterval, reportLifetime = 100 * time.Millisecond, 2 * time.Second
+	// Without load, a page is indexed within targetRoundCount rounds of its admission. Under overload it may take
+	// targetQueueingTime longer, which keeps the workers busy.
+	targetRoundCount, targetQueueingTime = 3, 600 * time.Millisecond
+	// lateWait exceeds the longest round, so a row that has waited longer for a claim was passed over by one.
 	lateWait = 500 * time.Millisecond
-	// targetWait keeps a full claim ready for each worker, and leaves the other stages 2 s of a freshness of 3 s.
-	targetWait = 600 * time.Millisecond
-	// correctionTime is over twice the time from an admission to its report, below which the rate would oscillate.
-	correctionTime = 2 * time.Second
-	// hotShardMargin is how much longer than the others a shard's rows wait once it has a limit of its own.
-	hotShardMargin = 400 * time.Millisecond
 	// Backlogs of fewer rows than these are never late, since they would not fill a batch.
 	minClusterRowCount, minShardRowCount = 2048, 256
+	// A gateway that has added less than minRankingBytes to the lag of the second stage has not caused it.
+	minRankingBytes = 1 << 20
+	// The cluster's lag is that of the slowest shard, once the slowest one in outlierDivisor are left out.
+	outlierDivisor = 10
 	// shardRetention is how long a shard without a report is remembered.
-	shardRetention = 2 * probeInterval
+	shardRetention = 2 * maxRetryAfter
+
+	// Slow disks or distant zones cause a lag that admitting less does not shorten. It shows as a lag above the target
+	// although no row is late and the rate has fallen to minCapacityFraction. The target is then baseLagFactor times
+	// that lag, which is at most maxBaseLag, and which decays with baseLagForgetting while rows are late.
+	minCapacityFraction, baseLagFactor = 0.7, 1.4
+	maxBaseLag, baseLagForgetting      = 5 * time.Second, 20 * time.Second
 )
 
-// Decision is the answer to a request. Unless it is held or refused, the request is admitted after Delay.
+var (
+	pageTimeConstants = timeConstants{correction: time.Second, averaging: 4 * time.Second, forgetting: 5 * time.Second}
+	// The watermark of the second stage advances in steps of seconds.
+	rankingTimeConstants = timeConstants{10 * time.Second, 10 * time.Second, 10 * time.Second}
+)
+
+// HoldInterval separates the questions about a request that is held.
+const HoldInterval = sampleInterval
+
+// Config has the inputs of a Controller.
+type Config struct {
+	// GetPeriod returns the duration of a round.
+	GetPeriod func() time.Duration
+	// GetRankingLag returns the age of the oldest change that waits for the second stage, which is kept at
+	// MaxRankingLag.
+	GetRankingLag func() time.Duration
+	MaxRankingLag time.Duration
+}
+
+// Decision is the answer to a request. Unless it is held or refused, the request is admitted.
 type Decision struct {
-	Delay time.Duration
-	// IsHeld reports that the question is to be repeated after Delay.
+	// ResponseDelay is how long after its commit an admitted request is answered.
+	ResponseDelay time.Duration
+	// IsHeld reports that the question is to be repeated after HoldInterval.
 	IsHeld bool
 	// RetryAfter is not zero if the request is refused. It is when capacity is expected for it.
 	RetryAfter time.Duration
-	// IsRankingLate reports that the second stage has caused the hold or the refusal.
+	// IsRankingLate reports that the second stage has caused the refusal.
 	IsRankingLate bool
 }
 
-// share derives a gateway's part of the backlog of some shards from their reports.
-type share struct {
+// shardState has the last report of a shard, and the limit of its pages.
+type shardState struct {
 	limiter
-	writeRate  movingRate
-	sampleTime time.Time
-	sample     struct {
-		// drainRatio and backlogSeconds are relative to the arrival rates, and are sums weighted by byteCount.
-		byteCount, drainRatio, backlogSeconds float64
-		reportCount, lateCount, emptyCount    int
-		totalWait                             time.Duration
-	}
-}
-
-func getWait(report *pb.QueueReport) time.Duration {
-	return time.Duration(report.GetWaitMs()) * time.Millisecond
-}
-
-func (s *share) addReport(report *pb.QueueReport, byteCount float64, isLate bool, now time.Time) {
-	if s.sampleTime.IsZero() {
-		s.sampleTime = now.Add(-sampleInterval)
-	}
-	// A new leader has no rates yet, and a write may notify no row.
-	drainRatio, backlogSeconds := 1.0, 0.0
-	if arrivalRate := float64(report.GetArrivalRate()); arrivalRate > 0 {
-		drainRatio, backlogSeconds = float64(report.DrainRate)/arrivalRate, float64(report.RowCount)/arrivalRate
-	}
-	// One shard whose arrivals have almost stopped must not outweigh all others.
-	const maxRatio = 16
-	scale := byteCount * min(maxRatio/max(drainRatio, 1), 1)
-	s.sample.byteCount += byteCount
-	s.sample.drainRatio += scale * drainRatio
-	s.sample.backlogSeconds += scale * backlogSeconds
-	s.sample.totalWait += getWait(report)
-	if s.sample.reportCount++; isLate {
-		s.sample.lateCount++
-	} else if getWait(report) < sampleInterval {
-		s.sample.emptyCount++
-	}
-}
-
-func (s *share) isSampleDue(now time.Time) bool {
-	return s.sample.byteCount > 0 && now.Sub(s.sampleTime) >= sampleInterval
-}
-
-// finishSample passes the reports since the last call to the limiter. It is late if mayBeLate, and most of them are.
-func (s *share) finishSample(mayBeLate bool, now time.Time) {
-	sample := s.sample
-	s.writeRate.addSample(sample.byteCount, now.Sub(s.sampleTime), averagingTime)
-	scale, state := float64(s.writeRate)/sample.byteCount, queueBusy
-	if mayBeLate && 2*sample.lateCount > sample.reportCount {
-		state = queueLate
-	} else if 2*sample.emptyCount > sample.reportCount {
-		state = queueEmpty
-	}
-	s.setBacklog(scale*sample.drainRatio, scale*sample.backlogSeconds, state, now)
-	s.sample, s.sampleTime = share{}.sample, now
-}
-
-type shardShare struct {
-	share
-	rowCount int
+	reportedLag, claimWait time.Duration
+	rowCount               int
+	reportTime             time.Time
+	// requestBytes is what a recent request has had in the shard, and lastRequestBytes what the last one has so far.
+	requestBytes, lastRequestBytes float64
 }
 
 // Controller decides on the requests of one gateway. It is not safe for concurrent use.
 //
-// The cluster's limit applies before a request is read, once most shards are late. A shard that is later than the
-// others has its own limit, which applies only to the requests that have one of its pages. An unavailable shard
-// sends no reports, and so limits nothing.
+// The cluster's limit follows all but the slowest tenth of the shards, and applies before a request is read. A shard
+// that lags far behind those has its own limit, which applies only to the requests that have one of its pages.
+// An unavailable shard sends no reports, and so limits nothing.
 type Controller struct {
-	cluster share
-	shards  map[uint64]*shardShare
-	// meanWait is that of the reports of the last sample.
-	meanWait time.Duration
-	ranking  rankingShare
+	config           Config
+	cluster, ranking limiter
+	shards           map[uint64]*shardState
+	// baseLag is the lag without overload.
+	baseLag time.Duration
+	// saturatedCapacity is the cluster's capacity when rows were last late, or the lag was within its target.
+	saturatedCapacity float64
+	// reportTime is that of the last report, and sampleTime that of the last sample.
+	reportTime, sampleTime time.Time
 }
 
-// NewController returns a controller without a limit. It keeps the lag of the second stage at maxRankingLag.
-func NewController(maxRankingLag time.Duration) *Controller {
+// NewController returns a controller without a limit.
+func NewController(config Config) *Controller {
 	return &Controller{
-		cluster: share{limiter: limiter{targetWait: targetWait, correctionTime: correctionTime}},
-		shards:  map[uint64]*shardShare{},
-		ranking: rankingShare{limiter: limiter{targetWait: maxRankingLag, correctionTime: maxRankingLag}},
+		config: config, shards: map[uint64]*shardState{}, cluster: limiter{timeConstants: pageTimeConstants},
+		ranking: limiter{timeConstants: rankingTimeConstants, targetLag: config.MaxRankingLag},
 	}
 }
 
-// RecordWrite takes the response of a shard to a write of byteCount. A nil report is that of an empty queue.
-func (c *Controller) RecordWrite(shardID uint64, byteCount float64, report *pb.QueueReport, now time.Time) {
+func (c *Controller) getShard(shardID uint64) *shardState {
 	shard := c.shards[shardID]
 	if shard == nil {
-		shard = &shardShare{share: share{limiter: limiter{correctionTime: correctionTime}}}
+		shard = &shardState{limiter: limiter{timeConstants: pageTimeConstants}}
 		c.shards[shardID] = shard
 	}
-	shard.rowCount, shard.targetWait = int(report.GetRowCount()), max(targetWait, c.meanWait)+hotShardMargin
-	shard.addReport(report, byteCount, getWait(report) > shard.targetWait, now)
-	c.cluster.addReport(report, byteCount, getWait(report) > lateWait, now)
-	c.ranking.recordWrite(byteCount, now)
+	return shard
 }
 
-// finishSamples runs at each decision, and has an effect once in each sampleInterval.
-func (c *Controller) finishSamples(now time.Time) {
-	if !c.cluster.isSampleDue(now) {
+// RecordReport takes the response of a shard to pages that were admitted commitLatency ago. report may be nil.
+func (c *Controller) RecordReport(shardID uint64, report *pb.QueueReport, commitLatency time.Duration, now time.Time) {
+	shard := c.getShard(shardID)
+	shard.reportedLag = commitLatency + time.Duration(report.GetAgeMs())*time.Millisecond
+	shard.claimWait = time.Duration(report.GetClaimWaitMs()) * time.Millisecond
+	shard.rowCount, shard.reportTime = int(report.GetRowCount()), now
+	c.reportTime = now
+}
+
+// takeSample passes new reports to the limiters. It runs at decisions, so it usually sees all of one round together.
+func (c *Controller) takeSample(now time.Time) {
+	c.sampleRanking(now)
+	if !c.reportTime.After(c.cluster.measurementTime) || now.Sub(c.sampleTime) < sampleInterval {
 		return
 	}
-	rowCount := 0
+	c.sampleTime, now = now, c.reportTime
+	var lags []time.Duration
+	lateCount, rowCount := 0, 0
 	for shardID, shard := range c.shards {
-		if rowCount += shard.rowCount; shard.isSampleDue(now) {
-			shard.finishSample(shard.rowCount >= minShardRowCount, now)
-		} else if now.Sub(shard.sampleTime) > shardRetention {
+		if now.Sub(shard.reportTime) > shardRetention && now.Sub(shard.chargeTime) > shardRetention {
 			delete(c.shards, shardID)
+		} else if now.Sub(shard.reportTime) <= reportLifetime {
+			if lags, rowCount = append(lags, shard.reportedLag), rowCount+shard.rowCount; shard.claimWait > lateWait {
+				lateCount++
+			}
 		}
 	}
-	c.meanWait = c.cluster.sample.totalWait / time.Duration(c.cluster.sample.reportCount)
-	c.cluster.finishSample(rowCount >= minClusterRowCount, now)
+	slices.Sort(lags)
+	outlierCount := min((len(lags)+outlierDivisor-1)/outlierDivisor, len(lags)-1)
+	c.updateClusterLimit(lags[len(lags)-1-outlierCount], lateCount > outlierCount && rowCount >= minClusterRowCount, now)
+	// The claims of a saturated cluster come in bursts, so each shard is often behind the others for a moment.
+	hotLag := max(c.cluster.lag, c.cluster.targetLag) + c.cluster.targetLag/2
+	for _, shard := range c.shards {
+		if shard.reportTime.After(shard.measurementTime) {
+			shard.targetLag = hotLag - c.cluster.targetLag/4
+			shard.recordLag(shard.reportedLag, now)
+			if shard.lag > hotLag && shard.claimWait > lateWait && shard.rowCount >= minShardRowCount {
+				shard.activate(now)
+			}
+		}
+	}
+}
+
+func (c *Controller) sampleRanking(now time.Time) {
+	if now.Sub(c.ranking.measurementTime) < sampleInterval {
+		return
+	}
+	lag := c.config.GetRankingLag()
+	if c.ranking.recordLag(lag, now); lag > c.config.MaxRankingLag && c.ranking.backlog >= minRankingBytes {
+		c.ranking.activate(now)
+	} else if lag < c.config.MaxRankingLag/2 {
+		c.ranking.endTime = now
+	}
+}
+
+func (c *Controller) updateClusterLimit(lag time.Duration, isLate bool, now time.Time) {
+	cluster := &c.cluster
+	decay := math.Exp(-now.Sub(cluster.measurementTime).Seconds() / baseLagForgetting.Seconds())
+	if cluster.recordLag(lag, now); isLate {
+		cluster.activate(now)
+	} else if lag <= cluster.targetLag && cluster.getRemainingGrace(now) > 0 {
+		// It was a stall, and the requests that it has held must catch up.
+		cluster.endTime = now
+	}
+	if isLate || lag < c.baseLag/2 {
+		c.baseLag = time.Duration(decay * float64(c.baseLag))
+	}
+	if isLate || lag <= cluster.targetLag || !cluster.isActive(now) {
+		c.saturatedCapacity = cluster.capacity
+	} else if cluster.capacity < minCapacityFraction*c.saturatedCapacity {
+		c.baseLag = min(lag, maxBaseLag)
+	}
+	targetLag := targetRoundCount*c.config.GetPeriod() + targetQueueingTime
+	cluster.targetLag = max(targetLag, time.Duration(baseLagFactor*float64(c.baseLag)))
 }
 
 // AdmitRequest decides on a new request, and charges byteCount if it admits it.
 func (c *Controller) AdmitRequest(byteCount float64, now time.Time) Decision {
-	c.finishSamples(now)
-	for _, limiter := range [...]*limiter{&c.ranking.limiter, &c.cluster.limiter} {
-		if limiter.getDelay(now) > maxDelay {
-			decision := limiter.refuse(byteCount, now)
-			decision.IsRankingLate = limiter == &c.ranking.limiter
-			return decision
+	c.takeSample(now)
+	for _, limiter := range [...]*limiter{&c.ranking, &c.cluster} {
+		if !limiter.isFull(maxDelay, now) {
+			continue
 		}
+		if limiter.getRemainingGrace(now) > 0 {
+			return Decision{IsHeld: true}
+		}
+		return Decision{RetryAfter: limiter.refuse(byteCount, now), IsRankingLate: limiter == &c.ranking}
 	}
-	return Decision{Delay: c.Charge(byteCount, now)}
+	return c.admitBytes(byteCount, now)
 }
 
-// Charge returns how long an admitted request waits before it writes byteCount more.
-func (c *Controller) Charge(byteCount float64, now time.Time) time.Duration {
-	c.finishSamples(now)
+// ContinueRequest decides whether an admitted request may write byteCount more. It refuses none.
+func (c *Controller) ContinueRequest(byteCount float64, now time.Time) Decision {
+	if c.takeSample(now); c.ranking.isFull(maxDelay, now) || c.cluster.isFull(maxDelay, now) {
+		return Decision{IsHeld: true}
+	}
+	return c.admitBytes(byteCount, now)
+}
+
+func (c *Controller) admitBytes(byteCount float64, now time.Time) Decision {
 	delay := max(c.ranking.getDelay(now), c.cluster.getDelay(now))
-	c.ranking.addDebt(byteCount, now)
-	c.cluster.addDebt(byteCount, now)
-	return delay
+	c.Charge(byteCount, now)
+	return Decision{ResponseDelay: delay}
 }
 
-// Refund returns what a request was charged and has not written.
-func (c *Controller) Refund(byteCount float64, now time.Time) {
-	c.ranking.addDebt(-byteCount, now)
-	c.cluster.addDebt(-byteCount, now)
+// Charge settles what a request has written beyond its admissions, or with a negative byteCount what it has not.
+func (c *Controller) Charge(byteCount float64, now time.Time) {
+	c.ranking.charge(byteCount, now)
+	c.cluster.charge(byteCount, now)
 }
 
-// AdmitPage decides on a page of an admitted request, and charges byteCount to its shard if it admits it. It may
-// hold or refuse only the first page of the shard in a request, before the request has caused much work.
-func (c *Controller) AdmitPage(shardID uint64, byteCount float64, isFirst bool, now time.Time) Decision {
-	shard := c.shards[shardID]
-	if shard == nil || !shard.isActive(now) {
-		return Decision{}
+// AdmitPage decides on a page of an admitted request, and charges byteCount to its shard if it admits it. mayRefuse
+// is for the first page of the shard in a request, before the request has caused much work. Other pages may run further
+// ahead of the rate, and are then held.
+func (c *Controller) AdmitPage(shardID uint64, byteCount float64, mayRefuse bool, now time.Time) Decision {
+	shard := c.getShard(shardID)
+	if mayRefuse && shard.isFull(maxDelay, now) {
+		return Decision{RetryAfter: shard.refuse(shard.requestBytes, now)}
+	} else if !mayRefuse && shard.isFull(4*maxDelay, now) {
+		return Decision{IsHeld: true}
 	}
+	if mayRefuse {
+		shard.requestBytes, shard.lastRequestBytes = (shard.requestBytes+shard.lastRequestBytes)/2, 0
+	}
+	shard.lastRequestBytes += byteCount
 	delay := shard.getDelay(now)
-	if isFirst && delay > maxDelay {
-		return shard.refuse(byteCount, now)
-	}
-	shard.addDebt(byteCount, now)
-	if !isFirst {
-		// Later pages run ahead of the rate, so that it is the next request that waits.
-		delay = max(delay-2*maxDelay, 0)
-	}
-	return Decision{Delay: delay}
-}
-
-// RecordRankingLag takes the age of the oldest change that waits for the second stage.
-func (c *Controller) RecordRankingLag(lag time.Duration, now time.Time) {
-	c.ranking.recordLag(lag, now)
+	shard.charge(byteCount, now)
+	return Decision{ResponseDelay: delay}
 }
 
 // Status is the state of a Controller.
 type Status struct {
-	// IsLimiting reports that the cluster's limit applies, which is then BytesPerSecond.
-	IsLimiting     bool
+	// BytesPerSecond is the rate of the cluster's limit, or infinite if there is none.
 	BytesPerSecond float64
 	// HotShardCount counts the shards that have their own limit.
 	HotShardCount int
-	// Wait is how long rows have recently waited for a claim.
-	Wait time.Duration
+	// Lag is the last measurement for the cluster.
+	Lag time.Duration
 }
 
 // GetStatus visits each shard.
-func (c *Controller) GetStatus(now time.Time) (status Status) {
-	c.finishSamples(now)
-	for _, limiter := range [...]*limiter{&c.ranking.limiter, &c.cluster.limiter} {
-		if rate := limiter.getRate(now); limiter.isActive(now) && (!status.IsLimiting || rate < status.BytesPerSecond) {
-			status.IsLimiting, status.BytesPerSecond = true, rate
+func (c *Controller) GetStatus(now time.Time) Status {
+	c.takeSample(now)
+	status := Status{BytesPerSecond: math.Inf(1), Lag: c.cluster.lag}
+	for _, limiter := range [...]*limiter{&c.ranking, &c.cluster} {
+		if limiter.isActive(now) {
+			status.BytesPerSecond = min(status.BytesPerSecond, limiter.getRate(now))
 		}
 	}
 	for _, shard := range c.shards {
 		if shard.isActive(now) {
 			status.HotShardCount++
 		}
-	}
-	if now.Sub(c.cluster.sampleTime) < shardRetention {
-		status.Wait = c.meanWait
 	}
 	return status
 }

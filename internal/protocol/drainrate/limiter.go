@@ -8,45 +8,59 @@ import (
 )
 
 const (
-	// maxDelay is the longest wait of an admitted request. A client with a few requests in flight is slowed by such
-	// waits and never refused, so it leaves no capacity unused.
-	maxDelay = 500 * time.Millisecond
-	// burstTime bounds the unused rate that a limiter saves.
-	burstTime = 250 * time.Millisecond
-	// gracePeriod is the start of a limit, in which requests are held and not refused. It covers a failover, or the
-	// activation of workers after a step in the load. The target wait is raised by half of what remains of it.
+	// maxDelay is how far admissions may run ahead of the rate. Their responses are delayed by as much, so a client
+	// with a few requests in flight is slowed and not refused, and leaves no capacity unused.
+	maxDelay = time.Second
+	// gracePeriod is the start of a limit. It covers a failover, or the activation of workers after a step in the
+	// load. The target lag is raised by half of what remains of it.
 	gracePeriod = 4 * time.Second
 	// releaseTime is how long a limit outlasts the last late queue, delayed request and expected retry.
 	releaseTime = 2 * time.Second
 	// minRetryAfter and maxRetryAfter bound Decision.RetryAfter. The latter bounds the time until all clients have
 	// noticed the end of an overload.
 	minRetryAfter, maxRetryAfter = time.Second, 10 * time.Second
-	// peakTime is the time constant with which the greatest drain rate is forgotten.
-	peakTime = 8 * time.Second
-	// doublingTime is how fast a rate grows that delays requests while the queues are empty.
-	doublingTime = time.Second
-	// Reports come only with writes. So the rate is at least minRateFraction of the peak, and a limiter that has
-	// admitted nothing for probeInterval admits one request.
+	// Measurements come only with writes. So the rate is at least minRateFraction of the drain rate, and a limiter that
+	// has admitted nothing for as long as the lag admits one request.
 	minRateFraction = 0.125
-	probeInterval   = maxRetryAfter
-	// A gateway adds the geometric mean of its drain rate and fairnessBytesPerSecond to that rate. The shares of small
-	// gateways then grow at the expense of large ones, until all that have demand are equal.
-	fairnessBytesPerSecond = 4 << 10
+	// maxReportInterval exceeds the longest round, so a gateway that writes in each has no longer silence.
+	maxReportInterval = 500 * time.Millisecond
+	// A gateway adds the geometric mean of its capacity and fairnessBytesPerSecond to that capacity. The shares of
+	// small gateways then grow at the expense of large ones, until all that have demand are equal.
+	fairnessBytesPerSecond = 16 << 10
 	// maxFairnessGain bounds that addition, and so the backlog that any number of gateways can add.
-	maxFairnessGain = 0.15
+	maxFairnessGain = 0.25
 )
 
-// limiter is a token bucket whose rate follows one gateway's share of a backlog. Amounts are in bytes.
-type limiter struct {
-	// targetWait and correctionTime are the parameters of the formula in the package comment.
-	targetWait, correctionTime time.Duration
-	// drainRate, peakRate and backlog are as of measurementTime.
-	drainRate, peakRate, backlog float64
-	measurementTime              time.Time
+// timeConstants sets how fast a limiter reacts.
+type timeConstants struct {
+	// correction is the time in which the backlog moves to its target.
+	correction time.Duration
+	// averaging is that of the drain rate, and forgetting that with which its peak decays.
+	averaging, forgetting time.Duration
+}
 
-	// The limiter is active from startTime until endTime. delayTime is when it last delayed a request.
-	startTime, endTime, delayTime time.Time
-	// debt is what has been admitted ahead of the rate. A negative debt is saved rate.
+// limiter is a token bucket whose rate keeps one gateway's backlog near what drains within targetLag. Amounts are
+// in bytes.
+//
+// Invariant: backlog is the sum of unprocessed.
+type limiter struct {
+	timeConstants
+	targetLag time.Duration
+
+	// unprocessed has what was admitted within lag of measurementTime or since, oldest first.
+	unprocessed     []admittedBytes
+	backlog         float64
+	lag             time.Duration
+	measurementTime time.Time
+	// drainRate is a moving average, and capacity its recent peak. A stall thus stops the admissions
+	// by its backlog, and they resume at the earlier rate.
+	drainRate, capacity float64
+	// drainTime is when the backlog last fell.
+	drainTime time.Time
+
+	// The limiter is active from startTime until endTime.
+	startTime, endTime time.Time
+	// debt is what has been admitted ahead of the rate.
 	debt float64
 	// deferred is the size of the refused requests that are yet to return.
 	deferred float64
@@ -54,7 +68,25 @@ type limiter struct {
 	updateTime, chargeTime time.Time
 }
 
+// admittedBytes sums the admissions of one sampleInterval.
+type admittedBytes struct {
+	startTime time.Time
+	byteCount float64
+}
+
 func (l *limiter) isActive(now time.Time) bool { return now.Before(l.endTime) }
+
+// activate starts the limit unless it is active, and keeps it active for releaseTime.
+func (l *limiter) activate(now time.Time) {
+	if !l.isActive(now) {
+		l.debt, l.deferred = 0, 0
+		// Under an overload, one grace period must not follow another.
+		if now.Sub(l.startTime) > 2*gracePeriod {
+			l.startTime = now
+		}
+	}
+	l.extendLimit(now)
+}
 
 // extendLimit keeps the limiter active until releaseTime after pressureTime.
 func (l *limiter) extendLimit(pressureTime time.Time) {
@@ -67,102 +99,121 @@ func (l *limiter) getRemainingGrace(now time.Time) time.Duration {
 	return max(gracePeriod-now.Sub(l.startTime), 0)
 }
 
-// estimateBacklog returns the last measurement. A gateway that has stopped writing gets no new one, and so assumes
-// that the backlog has drained at the peak rate since.
-func (l *limiter) estimateBacklog(now time.Time) (drainRate, backlog float64) {
-	if silence := now.Sub(l.measurementTime) - time.Second; silence > 0 {
-		return l.peakRate, max(l.backlog-l.peakRate*silence.Seconds(), 0)
+// recordLag takes the age of the oldest admission that is not processed.
+func (l *limiter) recordLag(lag time.Duration, now time.Time) {
+	elapsed := now.Sub(l.measurementTime).Seconds()
+	if elapsed <= 0 {
+		return
 	}
-	return l.drainRate, l.backlog
+	l.repayDebt(now)
+	drainedBytes, previousLag := 0.0, l.lag
+	for ; len(l.unprocessed) > 0 && now.Sub(l.unprocessed[0].startTime) >= lag; l.unprocessed = l.unprocessed[1:] {
+		drainedBytes += l.unprocessed[0].byteCount
+	}
+	l.backlog, l.lag, l.measurementTime = l.backlog-drainedBytes, lag, now
+	if len(l.unprocessed) == 0 {
+		l.backlog = 0
+	}
+	// At the start of a limit, the earlier and lower load must not dominate the average. A burst leaves the backlog at
+	// once, although it has drained during its whole lag.
+	averaging := l.averaging / 4
+	if l.isActive(now) {
+		averaging = min(averaging+now.Sub(l.startTime)/2, l.averaging)
+	}
+	weight := -math.Expm1(-elapsed / max(averaging, previousLag).Seconds())
+	l.drainRate = max(l.drainRate+weight*(drainedBytes/elapsed-l.drainRate), 0)
+	if drainedBytes > 0 {
+		l.drainTime = now
+	}
+	// Neither a silence, a stall nor a low demand shows that the capacity has fallen.
+	if !l.isActive(now) || (lag > l.targetLag && now.Sub(l.drainTime) < l.correction) {
+		l.capacity *= math.Exp(-min(elapsed, 1) / l.forgetting.Seconds())
+	}
+	// The capacity doubles each second while it limits an almost idle cluster.
+	if lag < l.targetLag/2 && l.getDelay(now) > maxDelay/2 {
+		l.capacity *= math.Exp2(min(elapsed, 1))
+	}
+	l.capacity = max(l.capacity, l.drainRate)
+	if invariants.Enabled {
+		invariants.Check(l.drainRate >= 0 && l.capacity >= l.drainRate, "drainRate %v exceeds capacity %v",
+			l.drainRate, l.capacity)
+	}
 }
 
 // getRate returns the bytes per second to admit, which may be zero.
 func (l *limiter) getRate(now time.Time) float64 {
-	drainRate, backlog := l.estimateBacklog(now)
-	drainRate += min(math.Sqrt(drainRate*fairnessBytesPerSecond), maxFairnessGain*drainRate)
-	target := l.targetWait + l.getRemainingGrace(now)/2
-	return max(drainRate+(drainRate*target.Seconds()-backlog)/l.correctionTime.Seconds(), minRateFraction*l.peakRate)
-}
-
-// queueState classifies the queues of a measurement.
-type queueState int
-
-const (
-	// queueEmpty means that workers claim all rows at once, so the drain rate understates their capacity.
-	queueEmpty queueState = iota
-	queueBusy
-	// queueLate activates a limiter, or keeps it active.
-	queueLate
-)
-
-// setBacklog takes a new measurement.
-func (l *limiter) setBacklog(drainRate, backlog float64, state queueState, now time.Time) {
-	if invariants.Enabled {
-		invariants.Check(drainRate >= 0 && backlog >= 0, "drainRate is %v and backlog %v", drainRate, backlog)
-	}
-	l.repayDebt(now)
-	elapsed := min(now.Sub(l.measurementTime), time.Second).Seconds()
-	l.peakRate = max(l.peakRate*math.Exp(-elapsed/peakTime.Seconds()), drainRate)
-	if state == queueEmpty && l.isActive(now) {
-		drainRate = max(l.drainRate, l.peakRate)
-		if l.delayTime.After(l.measurementTime) {
-			drainRate *= math.Exp2(elapsed / doublingTime.Seconds())
-		}
-	}
-	l.drainRate, l.backlog, l.measurementTime = drainRate, backlog, now
-	if state == queueLate {
-		if !l.isActive(now) {
-			l.startTime, l.chargeTime, l.debt, l.deferred = now, now, 0, 0
-		}
-		l.extendLimit(now)
-	}
+	capacity := l.capacity + min(math.Sqrt(l.capacity*fairnessBytesPerSecond), maxFairnessGain*l.capacity)
+	targetBacklog := capacity * (l.targetLag + l.getRemainingGrace(now)/2).Seconds()
+	// A gateway that writes little gets few measurements, and must not take that for a stall.
+	backlog := max(l.backlog-l.drainRate*max(now.Sub(l.measurementTime)-maxReportInterval, 0).Seconds(), 0)
+	return max(capacity+(targetBacklog-backlog)/l.correction.Seconds(), minRateFraction*l.drainRate)
 }
 
 func (l *limiter) repayDebt(now time.Time) {
-	rate, seconds := l.getRate(now), now.Sub(l.updateTime).Seconds()
-	l.debt = max(l.debt-rate*seconds, -rate*burstTime.Seconds())
-	l.deferred, l.updateTime = max(l.deferred-rate*seconds, 0), now
+	seconds := now.Sub(l.updateTime).Seconds()
+	if seconds <= 0 {
+		return
+	}
+	l.debt = max(l.debt-l.getRate(now)*seconds, 0)
+	l.deferred, l.updateTime = max(l.deferred-l.capacity*seconds, 0), now
 }
 
-// getDelay returns the time until the debt is repaid, or until a probe is due.
-func (l *limiter) getDelay(now time.Time) time.Duration {
+// isFull reports whether admissions are more than maxLead ahead of the rate, and no probe is due.
+func (l *limiter) isFull(maxLead time.Duration, now time.Time) bool {
 	if !l.isActive(now) {
-		return 0
+		return false
 	}
-	if l.repayDebt(now); l.debt <= 0 && l.getRate(now) > 0 {
-		return 0
+	l.repayDebt(now)
+	maxDebt := l.capacity * maxLead.Seconds()
+	if now.Sub(l.chargeTime) >= min(max(l.lag, minRetryAfter), maxRetryAfter) {
+		l.debt = min(l.debt, maxDebt)
+	} else if l.debt > maxDebt {
+		l.extendLimit(now)
+		return true
 	}
-	l.delayTime = now
-	l.extendLimit(now)
-	if now.Sub(l.chargeTime) >= probeInterval {
-		l.debt = 0
-		return 0
-	}
-	return clampDuration(max(l.debt, 1)/l.getRate(now), 0, probeInterval)
+	return false
 }
 
-// addDebt charges byteCount, or refunds it if it is negative.
-func (l *limiter) addDebt(byteCount float64, now time.Time) {
+// getDelay returns that of the response to a request that is admitted now.
+func (l *limiter) getDelay(now time.Time) time.Duration {
+	if !l.isActive(now) || l.debt <= 0 {
+		return 0
+	}
+	delay := clampDuration(l.debt/l.getRate(now), 0, maxDelay)
+	if delay > sampleInterval {
+		l.extendLimit(now)
+	}
+	return delay
+}
+
+// charge adds byteCount, or refunds it if it is negative.
+func (l *limiter) charge(byteCount float64, now time.Time) {
 	if l.debt += byteCount; byteCount > 0 {
 		l.chargeTime = now
 	}
+	if len(l.unprocessed) == 0 || now.Sub(l.unprocessed[len(l.unprocessed)-1].startTime) >= sampleInterval {
+		l.unprocessed = append(l.unprocessed, admittedBytes{startTime: now})
+	}
+	l.unprocessed[len(l.unprocessed)-1].byteCount += byteCount
+	l.backlog += byteCount
+	// Without a measurement, as while no shard answers, the list must not grow.
+	if len(l.unprocessed) > int(time.Minute/sampleInterval) {
+		l.unprocessed[1].byteCount += l.unprocessed[0].byteCount
+		l.unprocessed = l.unprocessed[1:]
+	}
 }
 
-// refuse returns the decision for a request of byteCount whose delay exceeds maxDelay. Each refused request is told a
-// later time than the one before, so clients return at the drain rate and not all at once.
-func (l *limiter) refuse(byteCount float64, now time.Time) Decision {
-	if l.getRemainingGrace(now) > 0 {
-		return Decision{IsHeld: true, Delay: sampleInterval / 2}
-	}
-	drainRate, backlog := l.estimateBacklog(now)
-	excess := max(backlog-drainRate*l.targetWait.Seconds(), 0)
-	seconds := (excess + l.debt + l.deferred) / max(drainRate, l.peakRate/2, 1)
+// refuse returns the time until a request of byteCount can expect capacity. Each refused request is told a later
+// time than the one before, so clients return at the drain rate and not all at once.
+func (l *limiter) refuse(byteCount float64, now time.Time) time.Duration {
+	excess := max(l.backlog-l.capacity*l.targetLag.Seconds(), 0)
+	seconds := (excess + l.deferred) / max(l.capacity, 1)
 	if seconds < maxRetryAfter.Seconds() {
 		l.deferred += byteCount
 	}
 	retryAfter := clampDuration(seconds, minRetryAfter, maxRetryAfter)
 	l.extendLimit(now.Add(retryAfter))
-	return Decision{RetryAfter: retryAfter}
+	return retryAfter
 }
 
 // clampDuration converts seconds, which may be infinite.

@@ -2,10 +2,11 @@ package drainrate
 
 import (
 	"cmp"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
@@ -15,16 +16,16 @@ const (
 )
 
 // simulation models gateways, clients that follow Retry-After, and stores with one shard each. Gateways write once
-// a round, and workers claim once a round.
+// a round. Workers claim from a store in two of three rounds, and finish its pages after runTicks.
 type simulation struct {
 	random *rand.Rand
 	// tickCount is the present time.
 	tickCount int
 	// roundTicks is the length of a round, and commitTicks the time from a write to its response.
-	roundTicks, commitTicks int
-	stores                  []*simulatedStore
-	gateways                []*simulatedGateway
-	clients                 []*simulatedClient
+	roundTicks, commitTicks, runTicks int
+	stores                            []*simulatedStore
+	gateways                          []*simulatedGateway
+	clients                           []*simulatedClient
 	// events has the actions of future ticks.
 	events map[int][]func()
 	// isStalled stops the workers.
@@ -46,8 +47,10 @@ type simulatedStore struct {
 	// capacity is in pages per second.
 	capacity      float64
 	isUnavailable bool
-	meter         QueueMeter
-	queue         pageQueue
+	// unclaimed has the last pages of unprocessed.
+	unprocessed, unclaimed pageQueue
+	// claimableCount is the capacity that has accumulated since the last claim.
+	claimableCount float64
 }
 
 // pageQueue has the pages that arrived in each tick, oldest first.
@@ -103,15 +106,11 @@ type simulatedClient struct {
 	admittedCount, refusalCount int
 }
 
-func (c *simulatedClient) addPage(store int) {
-	c.gateway.unsentCounts[store]++
-	c.nextStore++
-}
-
 // newSimulation returns stores whose capacities differ by a factor of two. Each client's pages follow those
 // capacities, as they do once leaders are balanced.
 func newSimulation(storeCount, gatewayCount int, meanCapacity float64) *simulation {
-	s := &simulation{random: rand.New(rand.NewPCG(1, 0)), roundTicks: 6, commitTicks: 2, events: map[int][]func(){}}
+	s := &simulation{random: rand.New(rand.NewPCG(1, 0)), roundTicks: 6, commitTicks: 4, runTicks: 10}
+	s.events = map[int][]func(){}
 	if storeCount > 64 {
 		s.roundTicks = 9
 	}
@@ -122,7 +121,11 @@ func newSimulation(storeCount, gatewayCount int, meanCapacity float64) *simulati
 		weightedStores = append(weightedStores, slices.Repeat([]int{index}, weight)...)
 	}
 	for range gatewayCount {
-		gateway := &simulatedGateway{NewController(10 * time.Second), make([]int, storeCount)}
+		gateway := &simulatedGateway{unsentCounts: make([]int, storeCount), Controller: NewController(Config{
+			GetPeriod:     func() time.Duration { return time.Duration(s.roundTicks) * tick },
+			GetRankingLag: func() time.Duration { return s.rankingQueue.getWait(s.tickCount) },
+			MaxRankingLag: 10 * time.Second,
+		})}
 		stores := slices.Clone(weightedStores)
 		s.random.Shuffle(len(stores), func(i, j int) { stores[i], stores[j] = stores[j], stores[i] })
 		s.gateways = append(s.gateways, gateway)
@@ -155,52 +158,45 @@ func (s *simulation) schedule(delay time.Duration, action func()) {
 	s.events[due] = append(s.events[due], action)
 }
 
-// handleDecision calls admit or repeat when decision says so.
-func (s *simulation) handleDecision(client *simulatedClient, decision Decision, admit, repeat func()) {
-	switch {
-	case decision.RetryAfter > 0:
+// isAdmitted schedules a retry, or repeat, unless decision admits the request.
+func (s *simulation) isAdmitted(client *simulatedClient, decision Decision, repeat func()) bool {
+	if decision.RetryAfter > 0 {
 		client.refusalCount++
 		s.seconds[len(s.seconds)-1].refusalCount++
-		seconds := math.Round(decision.RetryAfter.Seconds()) + s.random.Float64()/4
-		s.schedule(time.Duration(seconds*float64(time.Second)), func() { s.sendRequest(client) })
-	case decision.IsHeld:
-		s.schedule(decision.Delay, repeat)
-	case decision.Delay < tick:
-		admit()
-	default:
-		s.schedule(decision.Delay, admit)
+		jitter := time.Duration(s.random.Int64N(int64(time.Second / 4)))
+		s.schedule(decision.RetryAfter.Round(time.Second)+jitter, func() { s.sendRequest(client) })
+	} else if decision.IsHeld {
+		s.schedule(HoldInterval, repeat)
 	}
+	return decision.RetryAfter == 0 && !decision.IsHeld
 }
 
 func (s *simulation) sendRequest(client *simulatedClient) {
-	client.gateway.RecordRankingLag(s.rankingQueue.getWait(s.tickCount), s.getTime())
 	decision := client.gateway.AdmitRequest(requestPages*pageBytes, s.getTime())
-	s.handleDecision(client, decision, func() { s.submitPages(client, 0, nil) }, func() { s.sendRequest(client) })
+	if s.isAdmitted(client, decision, func() { s.sendRequest(client) }) {
+		s.submitPages(client, 0, make([]bool, len(s.stores)), decision.ResponseDelay)
+	}
 }
 
-// submitPages continues a request at its page with index. limitedStores has the stores with a limit that it has used.
-func (s *simulation) submitPages(client *simulatedClient, index int, limitedStores []int) {
+// submitPages continues a request at its page with index. isStoreUsed describes the earlier pages.
+func (s *simulation) submitPages(client *simulatedClient, index int, isStoreUsed []bool, responseDelay time.Duration) {
 	gateway, now := client.gateway, s.getTime()
+	repeat := func() { s.submitPages(client, index, isStoreUsed, responseDelay) }
 	for ; index < requestPages; index++ {
 		store := client.stores[client.nextStore%len(client.stores)]
-		decision := gateway.AdmitPage(uint64(store), pageBytes, !slices.Contains(limitedStores, store), now)
-		if decision == (Decision{}) {
-			client.addPage(store)
-			continue
-		}
+		decision := gateway.AdmitPage(uint64(store), pageBytes, !isStoreUsed[store], now)
 		if decision.RetryAfter > 0 {
-			gateway.Refund(float64(requestPages-index)*pageBytes, now)
+			gateway.Charge(-float64(requestPages-index)*pageBytes, now)
 		}
-		s.handleDecision(client, decision,
-			func() {
-				client.addPage(store)
-				s.submitPages(client, index+1, append(limitedStores, store))
-			},
-			func() { s.submitPages(client, index, limitedStores) })
-		return
+		if !s.isAdmitted(client, decision, repeat) {
+			return
+		}
+		gateway.unsentCounts[store]++
+		client.nextStore++
+		isStoreUsed[store], responseDelay = true, max(responseDelay, decision.ResponseDelay)
 	}
 	client.admittedCount += requestPages
-	s.schedule(time.Duration(s.roundTicks/2+s.commitTicks)*tick, func() { client.inFlightCount-- })
+	s.schedule(time.Duration(s.roundTicks/2+s.commitTicks)*tick+responseDelay, func() { client.inFlightCount-- })
 }
 
 func (s *simulation) writePages() {
@@ -209,20 +205,19 @@ func (s *simulation) writePages() {
 		batches, gateway.unsentCounts = append(batches, gateway.unsentCounts), make([]int, len(s.stores))
 	}
 	s.schedule(time.Duration(s.commitTicks)*tick, func() {
-		now := s.getTime()
+		now, commitLatency := s.getTime(), time.Duration(s.commitTicks+s.roundTicks/2)*tick
 		for storeIndex, store := range s.stores {
-			// The writes arrive in the same order in every round, which is the hardest case for fairness.
+			report := &pb.QueueReport{
+				RowCount:    uint32(store.unprocessed.pageCount),
+				AgeMs:       uint32(store.unprocessed.getWait(s.tickCount).Milliseconds()),
+				ClaimWaitMs: uint32(store.unclaimed.getWait(s.tickCount).Milliseconds()),
+			}
 			for gatewayIndex, gateway := range s.gateways {
-				pageCount := batches[gatewayIndex][storeIndex]
-				if pageCount == 0 || store.isUnavailable {
-					continue
+				if pageCount := batches[gatewayIndex][storeIndex]; pageCount > 0 && !store.isUnavailable {
+					store.unprocessed.addPages(pageCount, s.tickCount)
+					store.unclaimed.addPages(pageCount, s.tickCount)
+					gateway.RecordReport(uint64(storeIndex), report, commitLatency, now)
 				}
-				store.queue.addPages(pageCount, s.tickCount)
-				for range pageCount {
-					store.meter.RecordArrival(now)
-				}
-				report := store.meter.CreateReport(store.queue.pageCount, store.queue.getWait(s.tickCount), now)
-				gateway.RecordWrite(uint64(storeIndex), float64(pageCount*pageBytes), report, now)
 			}
 		}
 	})
@@ -235,11 +230,17 @@ func (s *simulation) claimPages() {
 		return
 	}
 	result.meanWait = 0
-	for _, store := range s.stores {
-		wait, speed := store.queue.getWait(s.tickCount), 0.8+0.4*s.random.Float64()
+	for index, store := range s.stores {
+		wait := store.unclaimed.getWait(s.tickCount)
 		result.maxWait, result.meanWait = max(result.maxWait, wait), result.meanWait+wait/time.Duration(len(s.stores))
-		count := store.queue.takePages(int(store.capacity*roundSeconds*speed + s.random.Float64()))
+		store.claimableCount += store.capacity * roundSeconds * (0.8 + 0.4*s.random.Float64())
+		if (s.tickCount/s.roundTicks+index)%3 == 0 {
+			continue
+		}
+		count := store.unclaimed.takePages(int(store.claimableCount))
+		store.claimableCount = min(store.claimableCount-float64(count), store.capacity*roundSeconds)
 		result.claimedCount += count
+		s.schedule(time.Duration(s.runTicks)*tick, func() { store.unprocessed.takePages(count) })
 		s.rankingQueue.addPages(count, s.tickCount)
 	}
 	s.rankingQueue.takePages(int(cmp.Or(s.rankingRate, 1e9) * roundSeconds))
@@ -268,7 +269,7 @@ func (s *simulation) run(secondCount int) []secondResult {
 			switch s.tickCount % s.roundTicks {
 			case 0:
 				s.writePages()
-			case s.roundTicks / 2:
+			case s.roundTicks - 1:
 				s.claimPages()
 			}
 		}

@@ -22,11 +22,10 @@ type Backlog struct {
 // MeasureBacklog returns that of observer.
 func (s *Queues) MeasureBacklog(observer string, now time.Time) Backlog {
 	q := s.byObserver[observer]
-	if q == nil || q.pendingCount == 0 {
+	if q == nil {
 		return Backlog{}
 	}
-	offset, _, _ := q.pendingCountByQueueTime.Min()
-	return Backlog{RowCount: q.pendingCount, MaxAge: now.Sub(q.baseTime) - offset}
+	return Backlog{q.runnable.count + q.retrying.count, max(q.runnable.getAge(now), q.retrying.getAge(now))}
 }
 
 // BulkWindow is the backlog of one observer in one shard up to which bulk writes are

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/protocol/drainrate"
 	"github.com/cutwater/cutwater/internal/protocol/rowcodec"
 	"github.com/cutwater/cutwater/internal/storage/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -44,7 +43,6 @@ type queue struct {
 	due        []*notifiedRow
 	retryClaim *Claim
 	wakeUp     func()
-	readyMeter drainrate.QueueMeter
 	// waitingObservers has the names that RecordWaitingObservers got.
 	waitingObservers []string
 
@@ -142,7 +140,6 @@ func (q *queue) appendReady(row *notifiedRow, now time.Time) {
 		q.countRow(row, 1)
 	}
 	q.ready = append(q.ready, row)
-	q.readyMeter.RecordArrival(now)
 	q.wakeUp()
 }
 

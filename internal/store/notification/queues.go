@@ -192,7 +192,7 @@ func (s *Queues) GetProgress(column *pb.ObservedColumn, start, end []byte, stabl
 	return response
 }
 
-// MeasureSlowestQueue reports on the observer whose ready rows have waited longest, or returns nil if there is none.
+// MeasureSlowestQueue reports on the observer whose rows have waited longest, or returns nil if there is none.
 // It ignores the observers that do not throttle writes, and those with a backfill, which keeps their queues full.
 func (s *Queues) MeasureSlowestQueue(now time.Time) (slowest *pb.QueueReport) {
 	for _, column := range s.Columns {
@@ -200,11 +200,13 @@ func (s *Queues) MeasureSlowestQueue(now time.Time) (slowest *pb.QueueReport) {
 		if q == nil || !column.ThrottlesWrites || len(column.BackfillRow) > 0 {
 			continue
 		}
-		var wait time.Duration
-		if queuedAt, exists := s.GetOldestReady(column.Observer); exists {
-			wait = max(now.Sub(queuedAt), 0)
+		report := &pb.QueueReport{
+			RowCount: uint32(q.runnable.count), AgeMs: uint32(q.runnable.getAge(now).Milliseconds()),
 		}
-		if report := q.readyMeter.CreateReport(len(q.ready), wait, now); slowest == nil || report.WaitMs > slowest.WaitMs {
+		if queuedAt, exists := s.GetOldestReady(column.Observer); exists {
+			report.ClaimWaitMs = uint32(max(now.Sub(queuedAt), 0).Milliseconds())
+		}
+		if slowest == nil || report.AgeMs > slowest.AgeMs {
 			slowest = report
 		}
 	}

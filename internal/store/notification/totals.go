@@ -42,11 +42,33 @@ type totals struct {
 	// rowCountByTimestamp counts the rows by the oldest change that no quarantine excuses. The rows of one
 	// commit share an entry.
 	rowCountByTimestamp btree.Map[uint64, int]
-	// pendingCount counts the rows that are neither quarantined nor backfilled, and pendingCountByQueueTime
-	// does so by the offset of their queuedAt from baseTime.
-	pendingCount            int
-	pendingCountByQueueTime btree.Map[time.Duration, int]
-	baseTime                time.Time
+	// runnable has the rows that are not blocked, and retrying the others that are not quarantined. Neither has those
+	// with isBackfilled.
+	runnable, retrying queueTimes
+}
+
+// queueTimes finds the least queuedAt of a set of rows.
+type queueTimes struct {
+	count int
+	// countByOffset is keyed by the time since baseTime, which a step of the wall clock does not change.
+	countByOffset btree.Map[time.Duration, int]
+	baseTime      time.Time
+}
+
+func (t *queueTimes) countRow(row *notifiedRow, sign int) {
+	if t.count == 0 {
+		t.baseTime = row.queuedAt
+	}
+	t.count += sign
+	addToCount(&t.countByOffset, row.queuedAt.Sub(t.baseTime), sign)
+}
+
+// getAge returns how long the oldest row has been queued, or zero.
+func (t *queueTimes) getAge(now time.Time) time.Duration {
+	if offset, _, exists := t.countByOffset.Min(); exists {
+		return max(now.Sub(t.baseTime)-offset, 0)
+	}
+	return 0
 }
 
 // addToCount keeps only the keys whose count is not zero.
@@ -92,12 +114,10 @@ func (t *totals) countRow(row *notifiedRow, sign int) {
 		t.quarantinedCount += sign
 		// A version that no run has seen may be a correction.
 		timestamp = max(timestamp, cmp.Or(row.findUntriedTimestamp(), noTimestamp))
+	} else if !row.isBackfilled && row.blockage != nil {
+		t.retrying.countRow(row, sign)
 	} else if !row.isBackfilled {
-		if t.pendingCount == 0 {
-			t.baseTime = row.queuedAt
-		}
-		t.pendingCount += sign
-		addToCount(&t.pendingCountByQueueTime, row.queuedAt.Sub(t.baseTime), sign)
+		t.runnable.countRow(row, sign)
 	}
 	addToCount(&t.rowCountByTimestamp, timestamp, sign)
 	if row.blockage != nil {
