@@ -32,4 +32,4 @@ Twelve stores with 30 or 50% of one core each, 24 workers, 2 ms links, a log of 
 | Before, a2f073df | 5.50, 1.11, 4.64 s | 13.94, 1.20, 3.16 s |
 | With the pace | 0.90 s, no result, 0.91 s | 1.00 s, no result, 1.22 s |
 
-The gain is not established. The two slow runs before the change had slow marks, and one of them waited 210 s for its host's CPUs. The one quiet pair differs by 0.2 s at each rate. One run with the pace printed nothing within its limit of 300 s. Its CPU time shows that both loads had ended, and the cause is unknown.
+The gain is not established. The two slow runs before the change had slow marks, and one of them waited 210 s for its host's CPUs. The one quiet pair differs by 0.2 s at each rate. One run with the pace printed nothing within its limit of 300 s. It left no logs, and the cause is unknown.
