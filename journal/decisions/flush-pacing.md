@@ -15,6 +15,8 @@ Stores with equal loads reach their limits of log and memory together. On twelve
 
 Only the last was built. The pace ends at half of the time for which followers wait, which rose from 15 to 40 s, or when the memtables have used three quarters of the memory that was left. A split, a snapshot or a shutdown that waits for the flush ends the pauses.
 
+A flush that is behind its pace does not yield at all. At first it still went to the end of the run queue every 0.5 ms, as in v0.5.0. On the busiest copyset of 96 overloaded machines, one store then finished no flush for 12 s, its memtables reached their limit, and its replicas stopped applying for 2 s at a time.
+
 Two smaller changes belong to it. The builder's read-back of each file, a quarter of a flush or compaction, never yielded. And a process with more processors than cores never counted as saturated, since its goroutines were running as far as Go knew.
 
 ## Flushes that the safe point causes

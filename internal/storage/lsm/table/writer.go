@@ -25,7 +25,7 @@ const maxUnsyncedBytes = 4 << 20
 type WritePolicy struct {
 	Priority                   diskspace.Priority
 	WaitsForSpace, IsThrottled bool
-	// MayPause, unless nil, reports whether a writer that is not throttled may now pause for a saturated CPU.
+	// MayPause, unless nil, reports whether the writer may now pause for a saturated CPU. If not, it does not yield.
 	MayPause func() bool
 }
 
@@ -116,8 +116,12 @@ func (w *Writer) Add(key, value []byte) error {
 
 // yieldCPU lets other goroutines run, as far as the policy allows.
 func (w *Writer) yieldCPU() {
-	w.task.Scheduler = w.directory.Options.Scheduler
-	w.task.IsBackground = w.policy.IsThrottled || (w.policy.MayPause != nil && w.policy.MayPause())
+	isPaced := w.policy.MayPause != nil
+	if isPaced && !w.policy.MayPause() {
+		// At the end of a long run queue, a writer would get too little time to catch up.
+		return
+	}
+	w.task.Scheduler, w.task.IsBackground = w.directory.Options.Scheduler, w.policy.IsThrottled || isPaced
 	w.task.Yield()
 }
 
