@@ -21,7 +21,7 @@ The worker is the only holder of a claim's rows that survives every change of le
 
 A store also omits from a claim's response the rows whose leader has ended while their cells were read. The worker could not have restored that claim in time.
 
-A restored claim only keeps rows from other workers. Its results count as those of a worker without a claim: the run may precede a salvage that has lost its commit, so it must not clear a notification below the fence, nor report partial progress.
+A restored claim only keeps rows from other workers. Its results count as those of a worker without a claim: the run may precede a recovery that has lost its commit, so it must not clear a notification below the fence, nor report partial progress.
 
 ## Tests
 

@@ -17,7 +17,7 @@ import (
 // maxMethodCount is the size past which a type should be split into ones that own their state.
 const maxMethodCount = 60
 
-func TestNoTypeOfStoreOrCoordinatorHasTooManyMethods(t *testing.T) {
+func TestNoTypeOfNodeOrNetworkHasTooManyMethods(t *testing.T) {
 	countsByType := map[string]int{}
 	countMethods := func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
@@ -34,7 +34,7 @@ func TestNoTypeOfStoreOrCoordinatorHasTooManyMethods(t *testing.T) {
 		}
 		return nil
 	}
-	for _, directory := range []string{"store", "multiraft", "coordinator"} {
+	for _, directory := range []string{"store", "multiraft", "coordinator", "network"} {
 		require.NoError(t, filepath.WalkDir(filepath.Join("..", "..", "internal", directory), countMethods))
 	}
 	require.NotEmpty(t, countsByType)

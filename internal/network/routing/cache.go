@@ -270,7 +270,8 @@ func (r *Router) startRefresh(row []byte, shardCount uint32) <-chan singleflight
 	// The lookup can outlive the caller's use of row.
 	row = bytes.Clone(row)
 	return r.lookups.DoChan(key, func() (any, error) {
-		response, isFinal, err := tryCoordinators(r.ctx, r, pb.CoordinatorClient.LocateShards, r.newLookup(row, shardCount))
+		lookup := r.newLookup(row, shardCount)
+		response, isFinal, err := tryCoordinators(r.ctx, &r.CoordinatorClient, pb.CoordinatorClient.LocateShards, lookup)
 		r.learnLookup(response)
 		if !isFinal {
 			err = unansweredLookupError{err}

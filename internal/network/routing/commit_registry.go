@@ -24,23 +24,27 @@ const (
 
 // RegisterCommits calls the commit registry, with retries until ctx ends. While the oracle lists
 // relays, a request that has only registrations is first sent through one.
-func (r *Router) RegisterCommits(ctx context.Context, request *pb.RegisterCommitsRequest) (*pb.RegisterCommitsResponse, error) {
-	r.relays.recordRegistryCall()
+func (c *OracleClient) RegisterCommits(
+	ctx context.Context, request *pb.RegisterCommitsRequest,
+) (*pb.RegisterCommitsResponse, error) {
+	c.relays.recordRegistryCall()
 	if request.EqualVT(&pb.RegisterCommitsRequest{Registrations: request.Registrations}) {
-		if response := r.registerThroughRelay(ctx, request.Registrations); response != nil {
+		if response := c.registerThroughRelay(ctx, request.Registrations); response != nil {
 			return response, nil
 		}
 	}
-	return CallCoordinator(ctx, r, pb.CoordinatorClient.RegisterCommits, request)
+	return CallCoordinator(ctx, c, pb.CoordinatorClient.RegisterCommits, request)
 }
 
 // registerThroughRelay returns nil if there is no relay to use, or if it has failed.
-func (r *Router) registerThroughRelay(ctx context.Context, registrations []*pb.CommitRegistration) *pb.RegisterCommitsResponse {
-	r.registryRelays.updateList(r.relays.getList())
-	return callRelay(ctx, &r.registryRelays,
+func (c *OracleClient) registerThroughRelay(
+	ctx context.Context, registrations []*pb.CommitRegistration,
+) *pb.RegisterCommitsResponse {
+	c.registryRelays.updateList(c.relays.getList())
+	return callRelay(ctx, &c.registryRelays,
 		func(ctx context.Context, relay *relayConnection, _ bool) (*pb.RegisterCommitsResponse, error) {
 			return pb.NewRegistryRelayClient(relay.connection).RelayRegistrations(ctx, &pb.RelayRegistrationsRequest{
-				Registrations: registrations, RelayNodeId: relay.NodeId, CoordinatorListHash: r.coordinators.listHash,
+				Registrations: registrations, RelayNodeId: relay.NodeId, CoordinatorListHash: c.coordinators.listHash,
 			})
 		})
 }
@@ -54,7 +58,7 @@ func hashAddresses(addresses []string) uint64 {
 // relayed call can have only the outcomes of a direct call that the network has delayed.
 type RegistryRelay struct {
 	pb.UnimplementedRegistryRelayServer
-	router *Router
+	client *CoordinatorClient
 	nodeID uint64
 	// Reads have batches of their own, which wait for no fsync.
 	reads, writes *queue.Queue[*registryWaiter]
@@ -70,11 +74,13 @@ type registryWaiter struct {
 }
 
 // StartRegistryRelay returns the relay of the store nodeID, which runs until the router is closed.
-func (r *Router) StartRegistryRelay(nodeID uint64) *RegistryRelay {
-	relay := &RegistryRelay{router: r, nodeID: nodeID, reads: queue.New[*registryWaiter](), writes: queue.New[*registryWaiter]()}
+func (c *CoordinatorClient) StartRegistryRelay(nodeID uint64) *RegistryRelay {
+	relay := &RegistryRelay{
+		client: c, nodeID: nodeID, reads: queue.New[*registryWaiter](), writes: queue.New[*registryWaiter](),
+	}
 	for _, waiters := range []*queue.Queue[*registryWaiter]{relay.reads, relay.writes} {
 		batcher := requestBatcher[*registryWaiter]{waiters: waiters, laneCount: registryLaneCount, overlapDelay: registryOverlapDelay, minInterval: relayInterval}
-		go batcher.run(r.ctx, func(_ int, batch []*registryWaiter) { relay.forwardBatch(batch) })
+		go batcher.run(c.ctx, func(_ int, batch []*registryWaiter) { relay.forwardBatch(batch) })
 	}
 	return relay
 }
@@ -86,7 +92,7 @@ func (s *RegistryRelay) RelayRegistrations(ctx context.Context, request *pb.Rela
 		return nil, status.Errorf(codes.Unavailable, "registry request for relay %x reached node %x", request.RelayNodeId, s.nodeID)
 	}
 	// One of the two stores may still list former coordinators.
-	if listHash := s.router.coordinators.listHash; request.CoordinatorListHash != listHash {
+	if listHash := s.client.coordinators.listHash; request.CoordinatorListHash != listHash {
 		return nil, status.Errorf(codes.Unavailable, "coordinator list mismatch: caller_hash=%x relay_hash=%x", request.CoordinatorListHash, listHash)
 	}
 	commits, err := s.ForwardRegistrations(ctx, request.Registrations)
@@ -106,7 +112,7 @@ func (s *RegistryRelay) ForwardRegistrations(ctx context.Context, registrations 
 		return waiter.commits, waiter.err
 	case <-ctx.Done():
 		return nil, status.FromContextError(ctx.Err()).Err()
-	case <-s.router.ctx.Done():
+	case <-s.client.ctx.Done():
 		return nil, status.Errorf(codes.Unavailable, "relay %x has stopped", s.nodeID)
 	}
 }
@@ -120,7 +126,7 @@ func (s *RegistryRelay) forwardBatch(waiters []*registryWaiter) {
 	for _, waiter := range waiters {
 		merged.Registrations = append(merged.Registrations, waiter.registrations...)
 	}
-	response, _, err := tryCoordinators(s.router.ctx, s.router, pb.CoordinatorClient.RegisterCommits, merged)
+	response, _, err := tryCoordinators(s.client.ctx, s.client, pb.CoordinatorClient.RegisterCommits, merged)
 	commits := response.GetCommits()
 	for _, waiter := range waiters {
 		if waiter.err = err; err == nil {

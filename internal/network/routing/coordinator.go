@@ -6,18 +6,64 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/cutwater/cutwater/internal/network/rpc"
+	"github.com/cutwater/cutwater/internal/network/tunnel"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // ErrIncompatibleCluster reports that every coordinator has a protocol version or TLS
 // settings that do not match those of this process.
 var ErrIncompatibleCluster = errors.New("cannot use any coordinator")
+
+// CoordinatorClient calls the coordinators' leader, and follows the history in its responses. It is safe
+// for concurrent use.
+type CoordinatorClient struct {
+	// ctx is the lifetime of all layers.
+	ctx          context.Context
+	cancel       context.CancelCauseFunc
+	links        *tunnel.Table
+	dialOptions  []grpc.DialOption
+	coordinators *coordinators
+	history      knownHistory
+	timeline     knownTimeline
+}
+
+// CoordinatorCaller is a CoordinatorClient, or a layer that embeds one.
+type CoordinatorCaller interface{ getCoordinatorClient() *CoordinatorClient }
+
+func (c *CoordinatorClient) getCoordinatorClient() *CoordinatorClient { return c }
+
+// connect initializes c. Its connections open on first use.
+func (c *CoordinatorClient) connect(addresses []string, dialOptions []grpc.DialOption) (err error) {
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	c.links = tunnel.NewTable(c.ctx, dialOptions)
+	c.dialOptions = c.links.GetDialOptions()
+	if c.coordinators, err = dialCoordinators(addresses, c.dialOptions); err != nil {
+		c.cancel(err)
+		return err
+	}
+	c.timeline.current.Store(&Timeline{})
+	go c.reportLinkFaults()
+	return nil
+}
+
+func newBackoff() rpc.Backoff {
+	return rpc.Backoff{Initial: 2 * time.Millisecond, Max: 100 * time.Millisecond}
+}
+
+// wait sleeps before a retry, or returns why there is to be none.
+func (c *CoordinatorClient) wait(ctx context.Context, backoff *rpc.Backoff) error {
+	if c.ctx.Err() != nil {
+		return context.Cause(c.ctx)
+	}
+	return backoff.Wait(ctx)
+}
 
 // coordinators finds the leader of the coordinator group by trying each in turn.
 type coordinators struct {
@@ -90,46 +136,48 @@ func (c *coordinators) tryEach(attempt func(*grpc.ClientConn) error) (isFinal bo
 
 // CallCoordinator calls a method of the coordinator's leader, retrying through
 // failovers until ctx ends. The call must be safe to repeat.
-func CallCoordinator[Request, Response any](ctx context.Context, r *Router,
+func CallCoordinator[Request, Response any](ctx context.Context, caller CoordinatorCaller,
 	method func(pb.CoordinatorClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
 ) (Response, error) {
+	c := caller.getCoordinatorClient()
 	for backoff := newBackoff(); ; {
-		response, isFinal, err := tryCoordinators(ctx, r, method, request)
+		response, isFinal, err := tryCoordinators(ctx, c, method, request)
 		if isFinal {
 			return response, err
 		}
-		if cause := r.wait(ctx, &backoff); cause != nil {
+		if cause := c.wait(ctx, &backoff); cause != nil {
 			return response, fmt.Errorf("no coordinator answered (last error: %s): %w", status.Convert(err).Message(), cause)
 		}
 	}
 }
 
-func tryCoordinators[Request, Response any](ctx context.Context, r *Router,
+func tryCoordinators[Request, Response any](ctx context.Context, c *CoordinatorClient,
 	method func(pb.CoordinatorClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
 ) (response Response, isFinal bool, err error) {
 	if ctx.Err() != nil {
 		return response, false, ctx.Err()
 	}
-	if r.ctx.Err() != nil {
-		return response, true, context.Cause(r.ctx)
+	if c.ctx.Err() != nil {
+		return response, true, context.Cause(c.ctx)
 	}
-	isFinal, err = r.coordinators.tryEach(func(connection *grpc.ClientConn) (err error) {
-		timeline := r.GetTimeline()
-		err = r.attemptWhileLive(ctx, connection, func(ctx context.Context) (err error) {
-			response, err = method(pb.NewCoordinatorClient(connection), rpc.WithHeaderID(ctx, ClusterHeader, r.history.clusterID.Load()), request)
+	isFinal, err = c.coordinators.tryEach(func(connection *grpc.ClientConn) (err error) {
+		timeline := c.GetTimeline()
+		err = c.attemptWhileLive(ctx, connection, func(ctx context.Context) (err error) {
+			ctx = rpc.WithHeaderID(ctx, ClusterHeader, c.GetClusterID())
+			response, err = method(pb.NewCoordinatorClient(connection), ctx, request)
 			return err
 		})
 		if status.Code(err) == codes.DeadlineExceeded && ctx.Err() == nil {
-			r.links.ReportStall(rpc.GetAddress(connection))
-			r.links.CheckConnection(connection)
-			r.markSilent(connection)
+			c.links.ReportStall(rpc.GetAddress(connection))
+			c.links.CheckConnection(connection)
+			c.markSilent(connection)
 		}
-		if historyError := r.learnHistory(timeline, findHistory(response, err)); historyError != nil {
+		if historyError := c.learnHistory(timeline, findHistory(response, err)); historyError != nil {
 			response, err = *new(Response), historyError
 		}
 		return err
 	})
-	if cause := context.Cause(r.ctx); errors.Is(cause, ErrClusterReplaced) {
+	if cause := context.Cause(c.ctx); errors.Is(cause, ErrClusterReplaced) {
 		return *new(Response), true, cause
 	}
 	return response, isFinal, err

@@ -37,17 +37,19 @@ var (
 //
 // The attempt also ends once another coordinator answers as the leader. Requests for timestamps have a
 // shorter timeout, so they find the successor of a silent leader first.
-func (r *Router) attemptWhileLive(ctx context.Context, connection *grpc.ClientConn, call func(context.Context) error) error {
+func (c *CoordinatorClient) attemptWhileLive(
+	ctx context.Context, connection *grpc.ClientConn, call func(context.Context,
+	) error) error {
 	attemptContext, cancel := context.WithTimeout(ctx, maxAttemptDuration)
 	defer cancel()
-	extension := r.getTimeoutExtension(connection)
+	extension := c.getTimeoutExtension(connection)
 	defer time.AfterFunc(leaderCheckInterval, func() {
 		defer cancel()
 		defer time.AfterFunc(timing.CoordinatorCallTimeout-livenessTimeout-leaderCheckInterval, func() {
 			defer cancel()
 			waitWhileLive(attemptContext, pb.NewCoordinatorClient(connection), extension)
 		}).Stop()
-		for !r.coordinators.hasOtherLeader(connection) {
+		for !c.coordinators.hasOtherLeader(connection) {
 			if rpc.Sleep(attemptContext, leaderCheckInterval) != nil {
 				return
 			}
@@ -56,7 +58,7 @@ func (r *Router) attemptWhileLive(ctx context.Context, connection *grpc.ClientCo
 	switch err := call(attemptContext); {
 	case status.Code(err) != codes.Canceled || ctx.Err() != nil || attemptContext.Err() == nil:
 		return err
-	case r.coordinators.hasOtherLeader(connection):
+	case c.coordinators.hasOtherLeader(connection):
 		return errLeaderChanged
 	default:
 		return status.FromContextError(context.DeadlineExceeded).Err()
@@ -90,14 +92,14 @@ func isCoordinatorLive(ctx context.Context, client pb.CoordinatorClient, timeout
 
 // markSilent makes calls pass over a coordinator that has timed out, until it answers Identify or for
 // maxSilentDuration. Each round of the search for a new leader would otherwise wait for it again.
-func (r *Router) markSilent(connection *grpc.ClientConn) {
-	isSilent := &r.coordinators.isSilent[slices.Index(r.coordinators.connections, connection)]
-	if len(r.coordinators.connections) == 1 || r.getTimeoutExtension(connection) > 0 || isSilent.Swap(true) {
+func (c *CoordinatorClient) markSilent(connection *grpc.ClientConn) {
+	isSilent := &c.coordinators.isSilent[slices.Index(c.coordinators.connections, connection)]
+	if len(c.coordinators.connections) == 1 || c.getTimeoutExtension(connection) > 0 || isSilent.Swap(true) {
 		return
 	}
 	go func() {
 		defer isSilent.Store(false)
-		ctx, cancel := context.WithTimeout(r.ctx, maxSilentDuration)
+		ctx, cancel := context.WithTimeout(c.ctx, maxSilentDuration)
 		defer cancel()
 		_, _ = pb.NewCoordinatorClient(connection).Identify(ctx, &pb.Empty{})
 	}()

@@ -13,12 +13,12 @@ const identifyTimeout = timing.CoordinatorCallTimeout / 3
 
 // IdentifyCoordinators asks every coordinator once, in parallel. The result is nil for each
 // that does not answer.
-func (r *Router) IdentifyCoordinators(ctx context.Context) []*pb.IdentifyResponse {
-	identities := make([]*pb.IdentifyResponse, len(r.coordinators.connections))
+func (c *CoordinatorClient) IdentifyCoordinators(ctx context.Context) []*pb.IdentifyResponse {
+	identities := make([]*pb.IdentifyResponse, len(c.coordinators.connections))
 	var calls sync.WaitGroup
-	for index, connection := range r.coordinators.connections {
+	for index, connection := range c.coordinators.connections {
 		calls.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, identifyTimeout+r.getTimeoutExtension(connection))
+			ctx, cancel := context.WithTimeout(ctx, identifyTimeout+c.getTimeoutExtension(connection))
 			defer cancel()
 			identities[index], _ = pb.NewCoordinatorClient(connection).Identify(ctx, &pb.Empty{})
 		})

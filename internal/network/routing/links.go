@@ -15,32 +15,32 @@ import (
 )
 
 // GetLinks returns the table that reroutes the router's connections.
-func (r *Router) GetLinks() *tunnel.Table { return r.links }
+func (c *CoordinatorClient) GetLinks() *tunnel.Table { return c.links }
 
-func (r *Router) getTimeoutExtension(connection *grpc.ClientConn) time.Duration {
-	return r.links.GetTimeoutExtension(rpc.GetAddress(connection))
+func (c *CoordinatorClient) getTimeoutExtension(connection *grpc.ClientConn) time.Duration {
+	return c.links.GetTimeoutExtension(rpc.GetAddress(connection))
 }
 
 // getOracleTimeoutExtension is that of a timestamp, for which a delayed coordinator also
 // confirms its leadership twice: for the batch in flight, and for the timestamp's own.
-func (r *Router) getOracleTimeoutExtension(connection *grpc.ClientConn) time.Duration {
-	return 2 * r.getTimeoutExtension(connection)
+func (c *OracleClient) getOracleTimeoutExtension(connection *grpc.ClientConn) time.Duration {
+	return 2 * c.getTimeoutExtension(connection)
 }
 
 // GetTimestampTimeoutExtension returns what a timeout that covers AllocateTimestamp must be
 // extended by. It is zero unless the coordinators' leader answers late.
-func (r *Router) GetTimestampTimeoutExtension() time.Duration {
-	leader := r.coordinators.connections[r.coordinators.leaderIndex.Load()]
+func (c *OracleClient) GetTimestampTimeoutExtension() time.Duration {
+	leader := c.coordinators.connections[c.coordinators.leaderIndex.Load()]
 	// An allocation may wait for another batch, and takes two if it meets a new ceiling.
-	return max(r.getOracleTimeoutExtension(leader), 2*time.Duration(r.oracleDelay.Load()))
+	return max(c.getOracleTimeoutExtension(leader), 2*time.Duration(c.oracleDelay.Load()))
 }
 
 // getStoreTimeoutExtension is zero unless the coordinators' leader answers late too, which
 // shows that the slow link is this process's. A store whose own link is slow loses its
 // leaders, so its requests are answered sooner if they time out and go to its peers.
-func (r *Router) getStoreTimeoutExtension(connection *grpc.ClientConn) time.Duration {
-	leader := r.coordinators.connections[r.coordinators.leaderIndex.Load()]
-	return min(r.getTimeoutExtension(connection), r.getTimeoutExtension(leader))
+func (c *CoordinatorClient) getStoreTimeoutExtension(connection *grpc.ClientConn) time.Duration {
+	leader := c.coordinators.connections[c.coordinators.leaderIndex.Load()]
+	return min(c.getTimeoutExtension(connection), c.getTimeoutExtension(leader))
 }
 
 // setDirectory also tells the link table the members of the cluster.
@@ -59,9 +59,9 @@ func (r *Router) SetInitialPeers(stores []*pb.StoreRecord) {
 	}
 }
 
-func (r *Router) setLinkMembers(stores iter.Seq[*pb.StoreRecord]) {
+func (c *CoordinatorClient) setLinkMembers(stores iter.Seq[*pb.StoreRecord]) {
 	var members tunnel.Members
-	for _, connection := range r.coordinators.connections {
+	for _, connection := range c.coordinators.connections {
 		members.Coordinators = append(members.Coordinators, rpc.GetAddress(connection))
 	}
 	for store := range stores {
@@ -69,15 +69,15 @@ func (r *Router) setLinkMembers(stores iter.Seq[*pb.StoreRecord]) {
 			members.Stores = append(members.Stores, store.Address)
 		}
 	}
-	r.links.SetMembers(members)
+	c.links.SetMembers(members)
 }
 
 // reportLinkFaults keeps the faults of this process in the cluster's status.
-func (r *Router) reportLinkFaults() {
-	for r.links.WaitForFault() && rpc.Sleep(r.ctx, timing.LinkReportInterval) == nil {
-		if faults := r.links.ListFaults(); len(faults) > 0 {
+func (c *CoordinatorClient) reportLinkFaults() {
+	for c.links.WaitForFault() && rpc.Sleep(c.ctx, timing.LinkReportInterval) == nil {
+		if faults := c.links.ListFaults(); len(faults) > 0 {
 			// The next report replaces one that fails.
-			_, _, _ = tryCoordinators(r.ctx, r, pb.CoordinatorClient.ReportLinks, &pb.LinkReport{Faults: faults})
+			_, _, _ = tryCoordinators(c.ctx, c, pb.CoordinatorClient.ReportLinks, &pb.LinkReport{Faults: faults})
 		}
 	}
 }

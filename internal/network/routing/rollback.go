@@ -15,7 +15,7 @@ import (
 // EnableRollbackRecovery makes the router of a client replace the directory and the routes of an
 // earlier timeline, and end with ErrClusterReplaced if its history start or cluster version is lost.
 // It must precede the first call. Nodes do not call it, since they keep their state as evidence of a rollback.
-func (r *Router) EnableRollbackRecovery() { r.recoversFromRollback = true }
+func (c *OracleClient) EnableRollbackRecovery() { c.recoversFromRollback = true }
 
 // priorKnowledge is what a router knew before it sent a request for timestamps.
 type priorKnowledge struct {
@@ -24,45 +24,48 @@ type priorKnowledge struct {
 	clusterVersion uint32
 }
 
-func (r *Router) getPriorKnowledge() priorKnowledge {
-	return priorKnowledge{r.GetTimeline(), r.GetHistoryStart(), migration.ResolveClusterVersion(r.GetClusterVersion())}
+func (c *OracleClient) getPriorKnowledge() priorKnowledge {
+	return priorKnowledge{c.GetTimeline(), c.GetHistoryStart(), migration.ResolveClusterVersion(c.GetClusterVersion())}
 }
 
 // checkOracleResponse is checkTimestamps, unless response proves a rollback of prior. A quorum has
 // confirmed the oracle since the request, so only a rollback can have lowered its history. A
 // timestamp below prior.historyStart proves nothing, since a replaced coordinator group has those too.
-func (r *Router) checkOracleResponse(prior priorKnowledge, request *pb.TimestampRequest, response *pb.TimestampResponse) error {
+func (c *OracleClient) checkOracleResponse(
+	prior priorKnowledge, request *pb.TimestampRequest, response *pb.TimestampResponse,
+) error {
 	history := response.History
-	if r.recoversFromRollback && history.GetClusterId() != 0 && history.ClusterId == r.GetClusterID() && response.First >= prior.historyStart {
+	isSameCluster := history.GetClusterId() != 0 && history.ClusterId == c.GetClusterID()
+	if c.recoversFromRollback && isSameCluster && response.First >= prior.historyStart {
 		if version := migration.ResolveClusterVersion(history.ClusterVersion); history.StartTimestamp < prior.historyStart || version < prior.clusterVersion {
-			r.cancel(fmt.Errorf("%w by an earlier copy: this process knows history start %d and cluster version %d, but the coordinators have %d and %d",
+			c.cancel(fmt.Errorf("%w by an earlier copy: this process knows history start %d and cluster version %d, "+
+				"but the coordinators have %d and %d",
 				ErrClusterReplaced, prior.historyStart, prior.clusterVersion, history.StartTimestamp, version))
-			return context.Cause(r.ctx)
+			return context.Cause(c.ctx)
 		}
 	}
-	err := r.checkTimestamps(prior.timeline, request, response)
-	if err == nil && prior.timeline.lineage != nil && r.isOutdatedTimeline(prior.timeline) {
-		// This lookup replaces the directory, which a worker's calls to single stores never repair.
-		go func() { _, _ = r.ListShards(r.ctx, nil, nil) }()
+	err := c.checkTimestamps(prior.timeline, request, response)
+	if err == nil && prior.timeline.lineage != nil && c.isOutdatedTimeline(prior.timeline) {
+		go c.onTimelineChange()
 	}
 	return err
 }
 
 // startTimelineConfirmation lets a client learn of a rollback although its failing calls allocate no timestamp.
-func (r *Router) startTimelineConfirmation() {
-	if !r.recoversFromRollback {
+func (c *OracleClient) startTimelineConfirmation() {
+	if !c.recoversFromRollback {
 		return
 	}
-	r.timelineConfirmations.DoChan("", func() (any, error) {
-		ctx, cancel := context.WithTimeout(r.ctx, timing.CoordinatorCallTimeout)
+	c.timelineConfirmations.DoChan("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(c.ctx, timing.CoordinatorCallTimeout)
 		defer cancel()
-		return r.ConfirmTimeline(ctx)
+		return c.ConfirmTimeline(ctx)
 	})
 }
 
 // isOutdatedTimeline reports whether the versions that were cached in timeline may be lost.
-func (r *Router) isOutdatedTimeline(timeline *Timeline) bool {
-	return r.recoversFromRollback && timeline != r.GetTimeline()
+func (c *OracleClient) isOutdatedTimeline(timeline *Timeline) bool {
+	return c.recoversFromRollback && timeline != c.GetTimeline()
 }
 
 // dropOutdatedRoutes removes the routes of earlier timelines that contradict shard, which is from

@@ -1,6 +1,9 @@
-// Package routing takes requests to the leaders of the shards that hold their
-// rows. It caches the shard map, repairs it from the stores' errors, batches
-// requests per store, and allocates timestamps.
+// Package routing connects a process to the cluster. It has three layers, each of which embeds the one before:
+//
+//   - CoordinatorClient finds the coordinators' leader, and knows which cluster and history it serves.
+//   - OracleClient allocates timestamps and registers commits, through relays in a large cluster.
+//   - Router takes requests to the leaders of the shards that hold their rows. It caches the shard map,
+//     repairs it from the stores' errors, and batches requests per store.
 package routing
 
 import (
@@ -14,10 +17,8 @@ import (
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 
-	"github.com/cutwater/cutwater/internal/base/queue"
 	"github.com/cutwater/cutwater/internal/network/rpc"
 	"github.com/cutwater/cutwater/internal/network/shardmap"
-	"github.com/cutwater/cutwater/internal/network/tunnel"
 	"github.com/cutwater/cutwater/internal/protocol/pacing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -27,28 +28,11 @@ var ErrClosed = errors.New("client is closed")
 
 // Router is one process's connection to the cluster. It is safe for concurrent use.
 type Router struct {
+	OracleClient
 	// warmUpTime is when StartWarmUp last started one.
-	warmUpTime       atomic.Pointer[time.Time]
-	ctx              context.Context
-	cancel           context.CancelCauseFunc
-	links            *tunnel.Table
-	dialOptions      []grpc.DialOption
-	coordinators     *coordinators
-	timestampWaiters *queue.Queue[timestampWaiter]
-	// oracleDelay is the time.Duration of the oracle's last answer, or zero if that was within oracleTimeout.
-	oracleDelay atomic.Int64
+	warmUpTime atomic.Pointer[time.Time]
 	// lastElection is the last outage of a shard that had an electionDelay.
 	lastElection atomic.Pointer[outage]
-	history      knownHistory
-	timeline     knownTimeline
-	relays       relaySelector
-	// registryRelays is separate from relays, so that slow coordinator fsyncs move no timestamp client.
-	registryRelays relaySelector
-	// timestampResults has open, empty channels for timestampWaiter.result. It is not
-	// global, because a channel belongs to the testing/synctest bubble that created it.
-	timestampResults sync.Pool
-	// timestampRetrySemaphore lets one batch at a time poll coordinators that have no leader.
-	timestampRetrySemaphore chan struct{}
 	// unansweredCount follows the requests to all stores, a message at a time.
 	unansweredCount atomic.Int64
 	holdingStreams  holdingStreams
@@ -56,9 +40,6 @@ type Router struct {
 	directory       atomic.Pointer[Directory]
 	// lastGapTime is that of the last lookup whose response had no shard for its row.
 	lastGapTime atomic.Pointer[time.Time]
-	// recoversFromRollback is set by EnableRollbackRecovery.
-	recoversFromRollback  bool
-	timelineConfirmations singleflight.Group
 	// announcementWatchers is a set of *func(*pb.LeaderAnnouncement).
 	announcementWatchers sync.Map
 
@@ -77,21 +58,13 @@ type Directory struct {
 
 // New returns a router. It connects on first use.
 func New(coordinatorAddresses []string, dialOptions []grpc.DialOption) (*Router, error) {
-	ctx, cancel := context.WithCancelCause(context.Background())
-	links := tunnel.NewTable(ctx, dialOptions)
-	coordinators, err := dialCoordinators(coordinatorAddresses, links.GetDialOptions())
-	if err != nil {
-		cancel(err)
+	r := &Router{stores: map[storeClientKey]*storeClient{}}
+	if err := r.connect(coordinatorAddresses, dialOptions); err != nil {
 		return nil, err
 	}
-	r := &Router{ctx: ctx, cancel: cancel, links: links, dialOptions: links.GetDialOptions(), coordinators: coordinators, timestampWaiters: queue.New[timestampWaiter](), stores: map[storeClientKey]*storeClient{}}
-	r.relays.dialOptions, r.registryRelays.dialOptions = r.dialOptions, r.dialOptions
-	r.timestampResults.New = func() any { return make(chan uint64, 1) }
-	r.timestampRetrySemaphore = make(chan struct{}, 1)
 	r.setDirectory(&Directory{})
-	r.timeline.current.Store(&Timeline{})
-	go r.reportLinkFaults()
-	go r.runTimestampBatcher()
+	// This lookup replaces the directory, which a worker's calls to single stores never repair.
+	r.startBatching(func() { _, _ = r.ListShards(r.ctx, nil, nil) })
 	return r, nil
 }
 
@@ -216,16 +189,4 @@ func (r *Router) openStoreClient(key storeClientKey) (*storeClient, error) {
 		r.stores[key] = &storeClient{router: r, connection: connection}
 	}
 	return r.stores[key], nil
-}
-
-func newBackoff() rpc.Backoff {
-	return rpc.Backoff{Initial: 2 * time.Millisecond, Max: 100 * time.Millisecond}
-}
-
-// wait sleeps before a retry, or returns why there is to be none.
-func (r *Router) wait(ctx context.Context, backoff *rpc.Backoff) error {
-	if r.ctx.Err() != nil {
-		return context.Cause(r.ctx)
-	}
-	return backoff.Wait(ctx)
 }

@@ -90,40 +90,41 @@ type knownTimeline struct {
 }
 
 // GetTimeline returns the timeline of the router's last timestamp.
-func (r *Router) GetTimeline() *Timeline { return r.timeline.current.Load() }
+func (c *CoordinatorClient) GetTimeline() *Timeline { return c.timeline.current.Load() }
 
 // ConfirmTimeline returns a timeline that is as recent as every response so far. It needs the
 // coordinators only if a store has reported another timeline or history.
-func (r *Router) ConfirmTimeline(ctx context.Context) (*Timeline, error) {
-	mismatchCount, resolvedCount := r.timeline.mismatchCount.Load(), r.timeline.resolvedCount.Load()
-	if known := r.GetTimeline(); mismatchCount <= resolvedCount && known.lineage != nil && known.historyStart.Load() >= r.GetHistoryStart() {
+func (c *OracleClient) ConfirmTimeline(ctx context.Context) (*Timeline, error) {
+	mismatchCount, resolvedCount := c.timeline.mismatchCount.Load(), c.timeline.resolvedCount.Load()
+	known := c.GetTimeline()
+	if mismatchCount <= resolvedCount && known.lineage != nil && known.historyStart.Load() >= c.GetHistoryStart() {
 		return known, nil
 	}
-	if _, err := r.AllocateTimestamp(ctx); err != nil {
+	if _, err := c.AllocateTimestamp(ctx); err != nil {
 		return nil, err
 	}
-	r.timeline.resolvedCount.Raise(mismatchCount)
-	return r.GetTimeline(), nil
+	c.timeline.resolvedCount.Raise(mismatchCount)
+	return c.GetTimeline(), nil
 }
 
 // RecordSenderTimestamp is RecordTimestamp for the sender of batch, unless that has another timeline or none.
-func (r *Router) RecordSenderTimestamp(batch *pb.RequestBatch) {
-	if timeline := r.GetTimeline(); timeline.ID != (TimelineID{}) && timeline.ID == decodeTimelineID(batch.TimelineId) {
+func (c *CoordinatorClient) RecordSenderTimestamp(batch *pb.RequestBatch) {
+	if timeline := c.GetTimeline(); timeline.ID != (TimelineID{}) && timeline.ID == decodeTimelineID(batch.TimelineId) {
 		timeline.LastTimestamp.Raise(batch.LastTimestamp)
 	}
 }
 
 // reportStoreTimeline must be called before the responses that came with encodedID are used. A
 // store without a timeline has allocated no timestamp, and so serves no read.
-func (r *Router) reportStoreTimeline(encodedID []byte) {
-	if id := decodeTimelineID(encodedID); id != (TimelineID{}) && id != r.GetTimeline().ID {
-		r.timeline.mismatchCount.Add(1)
+func (c *CoordinatorClient) reportStoreTimeline(encodedID []byte) {
+	if id := decodeTimelineID(encodedID); id != (TimelineID{}) && id != c.GetTimeline().ID {
+		c.timeline.mismatchCount.Add(1)
 	}
 }
 
 // learnTimeline returns the timeline of response, whose request named known. That request began
 // after known was learned, so only a concurrent response can have a later timeline.
-func (r *Router) learnTimeline(known *Timeline, response *pb.TimestampResponse) (*Timeline, error) {
+func (c *OracleClient) learnTimeline(known *Timeline, response *pb.TimestampResponse) (*Timeline, error) {
 	responseID := known.ID
 	if lineage := response.Timelines; len(lineage) > 0 {
 		last := lineage[len(lineage)-1]
@@ -133,9 +134,9 @@ func (r *Router) learnTimeline(known *Timeline, response *pb.TimestampResponse) 
 		next.clusterVersion.Raise(uint64(response.History.GetClusterVersion()))
 		next.StableTimestamp.Raise(next.InheritTimestamp(known, known.StableTimestamp.Load()))
 		next.PreferredTimestamp.Raise(next.InheritTimestamp(known, known.PreferredTimestamp.Load()))
-		r.timeline.current.CompareAndSwap(known, next)
+		c.timeline.current.CompareAndSwap(known, next)
 	}
-	current := r.GetTimeline()
+	current := c.GetTimeline()
 	if current.ID != responseID {
 		return nil, status.Errorf(codes.Unavailable, "timestamp %d is of timeline %s, but a concurrent response had timeline %s", response.First, responseID, current.ID)
 	}

@@ -6,12 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/cutwater/cutwater/internal/base/queue"
 	"github.com/cutwater/cutwater/internal/network/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -31,6 +35,36 @@ const (
 	shortTimeoutAttemptCount = 5
 )
 
+// OracleClient makes the two calls to the coordinators that every transaction needs: it allocates
+// timestamps, from which it learns the timeline, and registers commits. It is safe for concurrent use.
+type OracleClient struct {
+	CoordinatorClient
+	timestampWaiters *queue.Queue[timestampWaiter]
+	// timestampResults has open, empty channels for timestampWaiter.result. It is not
+	// global, because a channel belongs to the testing/synctest bubble that created it.
+	timestampResults sync.Pool
+	// timestampRetrySemaphore lets one batch at a time poll coordinators that have no leader.
+	timestampRetrySemaphore chan struct{}
+	// oracleDelay is the time.Duration of the oracle's last answer, or zero if that was within oracleTimeout.
+	oracleDelay atomic.Int64
+	relays      relaySelector
+	// registryRelays is separate from relays, so that slow coordinator fsyncs move no timestamp client.
+	registryRelays relaySelector
+	// recoversFromRollback is set by EnableRollbackRecovery. onTimelineChange then follows each new timeline.
+	recoversFromRollback  bool
+	onTimelineChange      func()
+	timelineConfirmations singleflight.Group
+}
+
+// startBatching initializes c, whose CoordinatorClient must be connected.
+func (c *OracleClient) startBatching(onTimelineChange func()) {
+	c.timestampWaiters, c.timestampRetrySemaphore = queue.New[timestampWaiter](), make(chan struct{}, 1)
+	c.timestampResults.New = func() any { return make(chan uint64, 1) }
+	c.relays.dialOptions, c.registryRelays.dialOptions = c.dialOptions, c.dialOptions
+	c.onTimelineChange = onTimelineChange
+	go c.runTimestampBatcher()
+}
+
 type timestampWaiter struct {
 	ctx    context.Context
 	count  int
@@ -47,30 +81,30 @@ func countTimestamps(waiters []timestampWaiter) (count int) {
 // AllocateTimestamp returns a timestamp above every one whose allocation
 // finished before this call began. Concurrent calls share one request, which is
 // sent after all of them have begun: nothing is prefetched.
-func (r *Router) AllocateTimestamp(ctx context.Context) (uint64, error) {
-	return r.AllocateTimestamps(ctx, 1)
+func (c *OracleClient) AllocateTimestamp(ctx context.Context) (uint64, error) {
+	return c.AllocateTimestamps(ctx, 1)
 }
 
 // AllocateTimestamps is AllocateTimestamp for count consecutive timestamps, of which it
 // returns the first.
-func (r *Router) AllocateTimestamps(ctx context.Context, count int) (uint64, error) {
+func (c *OracleClient) AllocateTimestamps(ctx context.Context, count int) (uint64, error) {
 	defer beginWait(ctx).endWait()
-	waiter := timestampWaiter{ctx: ctx, count: count, result: r.timestampResults.Get().(chan uint64)}
-	r.timestampWaiters.Push(waiter)
+	waiter := timestampWaiter{ctx: ctx, count: count, result: c.timestampResults.Get().(chan uint64)}
+	c.timestampWaiters.Push(waiter)
 	// The batcher closes the result of every waiter that was pushed before the router
-	// closed. Selecting on r.ctx would make all callers contend for one channel.
-	if r.ctx.Err() != nil {
-		return 0, context.Cause(r.ctx)
+	// closed. Selecting on c.ctx would make all callers contend for one channel.
+	if c.ctx.Err() != nil {
+		return 0, context.Cause(c.ctx)
 	}
 	select {
 	case timestamp, isAllocated := <-waiter.result:
 		if !isAllocated {
-			if refusal := r.coordinators.lastRefusal.Load(); refusal != nil && r.ctx.Err() == nil {
+			if refusal := c.coordinators.lastRefusal.Load(); refusal != nil && c.ctx.Err() == nil {
 				return 0, *refusal
 			}
-			return 0, cmp.Or(context.Cause(r.ctx), ErrClosed)
+			return 0, cmp.Or(context.Cause(c.ctx), ErrClosed)
 		}
-		r.timestampResults.Put(waiter.result)
+		c.timestampResults.Put(waiter.result)
 		return timestamp, nil
 	case <-ctx.Done():
 		return 0, fmt.Errorf("allocate a timestamp from the coordinators: %w", context.Cause(ctx))
@@ -79,17 +113,21 @@ func (r *Router) AllocateTimestamps(ctx context.Context, count int) (uint64, err
 
 // GetLastTimestamp returns the greatest timestamp that this router has allocated or recorded in
 // its timeline.
-func (r *Router) GetLastTimestamp() uint64 { return r.GetTimeline().LastTimestamp.Load() }
+func (c *CoordinatorClient) GetLastTimestamp() uint64 { return c.GetTimeline().LastTimestamp.Load() }
 
 // RecordTimestamp tells the router of a timestamp that another process has allocated.
-func (r *Router) RecordTimestamp(timestamp uint64) { r.GetTimeline().LastTimestamp.Raise(timestamp) }
+func (c *CoordinatorClient) RecordTimestamp(timestamp uint64) {
+	c.GetTimeline().LastTimestamp.Raise(timestamp)
+}
 
-func (r *Router) runTimestampBatcher() {
-	batcher := requestBatcher[timestampWaiter]{waiters: r.timestampWaiters, laneCount: clientLaneCount, overlapDelay: clientOverlapDelay}
+func (c *OracleClient) runTimestampBatcher() {
+	batcher := requestBatcher[timestampWaiter]{
+		waiters: c.timestampWaiters, laneCount: clientLaneCount, overlapDelay: clientOverlapDelay,
+	}
 	var lanes [clientLaneCount]clientLane
-	batcher.run(r.ctx, func(laneIndex int, waiters []timestampWaiter) { r.allocateBatch(&lanes[laneIndex], waiters) })
-	r.relays.close()
-	closeWaiters(r.timestampWaiters.Take())
+	batcher.run(c.ctx, func(laneIndex int, waiters []timestampWaiter) { c.allocateBatch(&lanes[laneIndex], waiters) })
+	c.relays.close()
+	closeWaiters(c.timestampWaiters.Take())
 }
 
 func closeWaiters(waiters []timestampWaiter) {
@@ -102,11 +140,11 @@ func closeWaiters(waiters []timestampWaiter) {
 type clientLane struct{ oracleStream, relayStream timestampStream }
 
 // allocateBatch answers waiters, unless their contexts end first.
-func (r *Router) allocateBatch(lane *clientLane, waiters []timestampWaiter) {
-	request := r.relays.newRequest(countTimestamps(waiters))
-	response := r.requestFromRelay(&lane.relayStream, request)
+func (c *OracleClient) allocateBatch(lane *clientLane, waiters []timestampWaiter) {
+	request := c.relays.newRequest(countTimestamps(waiters))
+	response := c.requestFromRelay(&lane.relayStream, request)
 	if response == nil {
-		if response, waiters = r.retryAtOracle(&lane.oracleStream, request, waiters); response == nil {
+		if response, waiters = c.retryAtOracle(&lane.oracleStream, request, waiters); response == nil {
 			closeWaiters(waiters)
 			return
 		}
@@ -121,21 +159,24 @@ func (r *Router) allocateBatch(lane *clientLane, waiters []timestampWaiter) {
 // retryAtOracle returns the waiters whose contexts have not ended, and their timestamps.
 // The response is nil if there are no such waiters, if the router is closed, or after
 // ErrIncompatibleCluster.
-func (r *Router) retryAtOracle(stream *timestampStream, template *pb.TimestampRequest, waiters []timestampWaiter) (*pb.TimestampResponse, []timestampWaiter) {
+func (c *OracleClient) retryAtOracle(
+	stream *timestampStream, template *pb.TimestampRequest, waiters []timestampWaiter,
+) (*pb.TimestampResponse, []timestampWaiter) {
 	backoff := newBackoff()
-	if len(r.relays.getList().GetRelays()) > 0 {
+	if len(c.relays.getList().GetRelays()) > 0 {
 		backoff = rpc.Backoff{Initial: relayedRetryDelay / 4, Max: relayedRetryDelay}
 	}
 	for attemptIndex := 0; len(waiters) > 0; attemptIndex++ {
 		request := template.CloneVT()
 		request.Count = uint64(countTimestamps(waiters))
-		if response, err := r.requestFromOracle(stream, request, attemptIndex >= shortTimeoutAttemptCount); err == nil || errors.Is(err, ErrIncompatibleCluster) {
+		response, err := c.requestFromOracle(stream, request, attemptIndex >= shortTimeoutAttemptCount)
+		if err == nil || errors.Is(err, ErrIncompatibleCluster) {
 			return response, waiters
 		}
 		if attemptIndex == 0 {
-			r.timestampRetrySemaphore <- struct{}{}
-			defer func() { <-r.timestampRetrySemaphore }()
-		} else if backoff.Wait(r.ctx) != nil {
+			c.timestampRetrySemaphore <- struct{}{}
+			defer func() { <-c.timestampRetrySemaphore }()
+		} else if backoff.Wait(c.ctx) != nil {
 			break
 		}
 		waiters = slices.DeleteFunc(waiters, func(waiter timestampWaiter) bool { return waiter.ctx.Err() != nil })
@@ -144,9 +185,9 @@ func (r *Router) retryAtOracle(stream *timestampStream, template *pb.TimestampRe
 }
 
 // requestFromRelay returns nil if there is no relay to use, or if it has failed.
-func (r *Router) requestFromRelay(stream *timestampStream, request *pb.TimestampRequest) *pb.TimestampResponse {
-	prior := r.getPriorKnowledge()
-	response := callRelay(r.ctx, &r.relays,
+func (c *OracleClient) requestFromRelay(stream *timestampStream, request *pb.TimestampRequest) *pb.TimestampResponse {
+	prior := c.getPriorKnowledge()
+	response := callRelay(c.ctx, &c.relays,
 		func(ctx context.Context, relay *relayConnection, isHedge bool) (*pb.TimestampResponse, error) {
 			relayed := request.CloneVT()
 			relayed.RelayNodeId, relayed.TimelineId = relay.NodeId, prior.timeline.ID[:]
@@ -155,52 +196,54 @@ func (r *Router) requestFromRelay(stream *timestampStream, request *pb.Timestamp
 			}
 			return stream.exchange(ctx, relay.connection, relayed)
 		})
-	if response == nil || r.checkOracleResponse(prior, request, response) != nil {
+	if response == nil || c.checkOracleResponse(prior, request, response) != nil {
 		return nil
 	}
-	r.relays.updateList(response.GetRelayList())
+	c.relays.updateList(response.GetRelayList())
 	return response
 }
 
 // requestFromOracle tries each coordinator once. After a late answer it acts as with waitsWhileLive.
-func (r *Router) requestFromOracle(stream *timestampStream, request *pb.TimestampRequest, waitsWhileLive bool) (response *pb.TimestampResponse, err error) {
-	_, err = r.coordinators.tryEach(func(connection *grpc.ClientConn) (err error) {
-		startTime, prior := time.Now(), r.getPriorKnowledge()
+func (c *OracleClient) requestFromOracle(
+	stream *timestampStream, request *pb.TimestampRequest, waitsWhileLive bool,
+) (response *pb.TimestampResponse, err error) {
+	_, err = c.coordinators.tryEach(func(connection *grpc.ClientConn) (err error) {
+		startTime, prior := time.Now(), c.getPriorKnowledge()
 		request.TimelineId = prior.timeline.ID[:]
-		if waitsWhileLive || r.oracleDelay.Load() != 0 {
+		if waitsWhileLive || c.oracleDelay.Load() != 0 {
 			// This also covers a delay between the coordinator and its quorum.
-			err = r.attemptWhileLive(r.ctx, connection, func(ctx context.Context) (err error) {
+			err = c.attemptWhileLive(c.ctx, connection, func(ctx context.Context) (err error) {
 				response, err = exchangeOnce(ctx, connection, request)
 				return err
 			})
 		} else {
-			ctx, cancel := context.WithTimeout(r.ctx, oracleTimeout+r.getOracleTimeoutExtension(connection))
+			ctx, cancel := context.WithTimeout(c.ctx, oracleTimeout+c.getOracleTimeoutExtension(connection))
 			defer cancel()
 			response, err = stream.exchange(ctx, connection, request)
 		}
 		if err != nil {
 			if code := status.Code(err); code == codes.Canceled || code == codes.DeadlineExceeded {
-				r.links.ReportTimeout(rpc.GetAddress(connection))
-				r.links.CheckConnection(connection)
-				r.markSilent(connection)
+				c.links.ReportTimeout(rpc.GetAddress(connection))
+				c.links.CheckConnection(connection)
+				c.markSilent(connection)
 			}
 			return err
 		}
-		r.recordOracleDelay(time.Since(startTime))
-		return r.checkOracleResponse(prior, request, response)
+		c.recordOracleDelay(time.Since(startTime))
+		return c.checkOracleResponse(prior, request, response)
 	})
 	if err != nil {
 		return nil, err
 	}
-	r.relays.updateList(response.GetRelayList())
+	c.relays.updateList(response.GetRelayList())
 	return response, nil
 }
 
-func (r *Router) recordOracleDelay(delay time.Duration) {
+func (c *OracleClient) recordOracleDelay(delay time.Duration) {
 	if delay <= oracleTimeout {
 		delay = 0
 	}
-	r.oracleDelay.Store(int64(delay))
+	c.oracleDelay.Store(int64(delay))
 }
 
 // timestampStream is open to a coordinator or a relay, until its first error or a

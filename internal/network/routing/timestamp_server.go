@@ -51,16 +51,19 @@ func StartOracleServer(ctx context.Context, allocate func(*pb.TimestampRequest) 
 // StartRelayServer returns the relay of the store nodeID, which runs until the router
 // is closed. It forwards a request only after receiving it, and keeps no timestamp,
 // so the oracle's order holds whatever becomes of the relay.
-func (r *Router) StartRelayServer(nodeID uint64) *TimestampServer {
+func (c *OracleClient) StartRelayServer(nodeID uint64) *TimestampServer {
 	s := &TimestampServer{relayNodeID: nodeID, batcher: requestBatcher[*streamWaiter]{
 		waiters: queue.New[*streamWaiter](), laneCount: relayLaneCount, minInterval: relayInterval,
 	}}
 	var streams [relayLaneCount]timestampStream
-	go s.batcher.run(r.ctx, func(laneIndex int, waiters []*streamWaiter) {
+	go s.batcher.run(c.ctx, func(laneIndex int, waiters []*streamWaiter) {
 		answerWaiters(waiters, func(request *pb.TimestampRequest) (*pb.TimestampResponse, error) {
-			request.RelayListVersion = r.relays.getList().GetVersion()
-			response, err := r.requestFromOracle(&streams[laneIndex], request, false)
-			return &pb.TimestampResponse{First: response.GetFirst(), History: response.GetHistory(), Timelines: response.GetTimelines(), RelayList: r.relays.getList()}, err
+			request.RelayListVersion = c.relays.getList().GetVersion()
+			response, err := c.requestFromOracle(&streams[laneIndex], request, false)
+			return &pb.TimestampResponse{
+				First: response.GetFirst(), History: response.GetHistory(), Timelines: response.GetTimelines(),
+				RelayList: c.relays.getList(),
+			}, err
 		})
 	})
 	return s

@@ -74,7 +74,7 @@ func TestLateRenewalRestoresNoReportedOrReassignedRow(t *testing.T) {
 	require.False(t, s.restoreClaim(late))
 }
 
-// The run may have committed only on stores that a salvage has given up, which raises the fence.
+// The run may have committed only on stores that a recovery has given up, which raises the fence.
 func TestRestoredClaimReportsNothingBelowFence(t *testing.T) {
 	t.Parallel()
 	s := newTestShard(t)

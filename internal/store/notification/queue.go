@@ -196,7 +196,7 @@ func (q *queue) release(row *notifiedRow, result *pb.NotifiedRow, now time.Time)
 	if row.step != &q.backfillStep || result.Cause != "" || row.timestamps[0] > row.stepTimestamp {
 		row.leaveStep()
 	}
-	// A run under a restored claim may precede a salvage of the shard, which has lost its commit.
+	// A run under a restored claim may precede a recovery, which has lost its commit.
 	isGranted := !row.claim.isRestored
 	row.claim = nil
 	q.countRow(row, -1)
