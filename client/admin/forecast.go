@@ -16,7 +16,7 @@ const (
 	// maxForecastBytes bounds each list of rows of a forecast.
 	maxForecastBytes = 4 << 20
 	// rowLoadBytes is how many written bytes load a store as much as one row.
-	rowLoadBytes = 512
+	rowLoadBytes = 128
 	// A get loads a store as much as getLoad written rows. A sum searches every run, like getsPerSum gets.
 	getLoad, getsPerSum = 5, 5
 )

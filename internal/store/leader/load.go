@@ -19,11 +19,12 @@ const (
 	pointReadLoad = 5
 	// conditionalWriteLoad is the cost of a conditionally written row. It is read for the
 	// comparison, often from disk, and then patched, claimed, flushed and collected as a large value.
-	conditionalWriteLoad = 80
+	conditionalWriteLoad = 72
 	// A scan seeks in every run, so it counts as scanSeekCount keys.
 	scanSeekCount = 8
-	// bytesPerLoad is how many written bytes cost as much as a row.
-	bytesPerLoad = 512
+	// bytesPerLoad is how many written bytes cost as much as a row. They cross the network for each
+	// follower twice, in the log and in a flushed file.
+	bytesPerLoad = 128
 	// All shards end their windows at the same multiples of loadWindow, so that a change of
 	// the cluster's load does not look like an imbalance.
 	loadWindow = time.Second
