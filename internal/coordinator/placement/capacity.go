@@ -14,6 +14,11 @@ const (
 	speedPriorUtilization = 0.015
 	// Below a mean of minMeasuredUtilization, the CPU time is mostly fixed costs, and says nothing about speeds.
 	minMeasuredUtilization = 0.15
+	// A store is busy from busyUtilization over about 2 s, unless it serves less than minCostPerCore. Its CPU
+	// time then goes to other work, such as compactions, which no layout would move.
+	busyUtilization   = 0.65
+	utilizationWeight = 1.0 / 4
+	minCostPerCore    = 20_000
 	// maxSpeedRatio bounds the ratio between a store's speed and the mean, in both directions.
 	maxSpeedRatio = 2
 	// A store that reports no CPU usage has nominalCoreCount cores, each of which serves nominalCostPerCore.
@@ -28,8 +33,8 @@ const (
 
 // cpuAverage has the averages of one store.
 type cpuAverage struct {
-	availableCores float64
-	sampleCount    int
+	availableCores, utilization float64
+	sampleCount                 int
 	// usedCores and cost are averaged over the same rounds, starting from zero, so their ratio has no lag.
 	usedCores, cost float64
 }
@@ -37,31 +42,30 @@ type cpuAverage struct {
 // capacityEstimator is keyed by store ID.
 type capacityEstimator map[uint64]cpuAverage
 
-// update adds the CPU usage of stores, from which r was made, and sets the capacities and the utilization
+// update adds the CPU usage of stores, from which r was made, and sets the capacities and isBusy
 // of r. While replicas are copied, which takes CPU time without a load, measuresSpeed is false.
 func (e capacityEstimator) update(r *round, stores []Store, measuresSpeed bool) {
 	costs, usages := r.sumCosts(), make([]CPUUsage, len(stores))
-	var usedCores, availableCores, cost float64
+	var usedCores, availableCores float64
 	for _, store := range r.liveStores {
 		nominal := CPUUsage{UsedCores: costs[store] / nominalCostPerCore, AvailableCores: nominalCoreCount}
 		usages[store] = cmp.Or(stores[store].CPU, nominal)
 		usedCores, availableCores = usedCores+usages[store].UsedCores, availableCores+usages[store].AvailableCores
-		cost += costs[store]
 	}
 	measuresSpeed = measuresSpeed && usedCores >= minMeasuredUtilization*availableCores
-	total := cpuAverage{usedCores: epsilon, cost: epsilon * nominalCostPerCore}
+	var total cpuAverage
 	for _, store := range r.liveStores {
 		average := e[stores[store].ID]
 		average.addSample(usages[store], costs[store], measuresSpeed)
 		e[stores[store].ID] = average
 		total.usedCores, total.cost = total.usedCores+average.usedCores, total.cost+average.cost
+		hasLoad := costs[store] >= minCostPerCore*usages[store].UsedCores
+		r.isBusy = r.isBusy || (hasLoad && average.utilization >= busyUtilization)
 	}
-	coresPerCost := total.usedCores / total.cost
-	r.utilization = min(usedCores, cost*coresPerCost) / availableCores
 	var capacitySum float64
 	for _, store := range r.liveStores {
 		average := e[stores[store].ID]
-		r.stores[store].capacity = average.availableCores * average.estimateSpeed(coresPerCost)
+		r.stores[store].capacity = average.availableCores * average.estimateSpeed(total.usedCores/(total.cost+epsilon))
 		capacitySum += r.stores[store].capacity
 	}
 	for _, store := range r.liveStores {
@@ -81,6 +85,7 @@ func (a *cpuAverage) addSample(usage CPUUsage, cost float64, measuresSpeed bool)
 	// This is a plain mean at first.
 	a.sampleCount++
 	a.availableCores += (usage.AvailableCores - a.availableCores) * max(coresWeight, 1/float64(a.sampleCount))
+	a.utilization += (usage.UsedCores/usage.AvailableCores - a.utilization) * utilizationWeight
 	if measuresSpeed {
 		a.usedCores += (usage.UsedCores - a.usedCores) * speedWeight
 		a.cost += (cost - a.cost) * speedWeight
@@ -122,6 +127,8 @@ func (p *round) sumCosts() []float64 {
 // getCostPerLoad returns the cost of one unit of a shard's load, summed over its replicas.
 func (p *round) getCostPerLoad() float64 { return 1 + followerCost*float64(p.replicaCount-1) }
 
+func (p *round) getCostPerReplicaLoad() float64 { return p.getCostPerLoad() / float64(p.replicaCount) }
+
 // computeCopysetCapacity returns the load that stores can bear together, if each divides its capacity among
 // its copysets in proportion to its quota. The slowest store can give up all leaders, but must still follow.
 func (p *round) computeCopysetCapacity(stores []storeIndex, quotas []float64) float64 {
@@ -140,7 +147,7 @@ func (p *round) computeCopysetCapacity(stores []storeIndex, quotas []float64) fl
 func (p *round) computeLeaderShares(voters []storeIndex, replicaLoads []float64) []float64 {
 	shares, mayAnyLead := make([]float64, len(voters)), false
 	for index, voter := range voters {
-		shares[index] = p.stores[voter].capacity / (replicaLoads[voter] + epsilon)
+		shares[index] = p.stores[voter].capacity / (replicaLoads[voter] + minLoadTolerance)
 		mayAnyLead = mayAnyLead || p.stores[voter].mayLead()
 	}
 	scaleToUnitSum(shares)

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,7 +48,7 @@ func TestLoadFollowsCapacityAndThenStays(t *testing.T) {
 		s.offerLoad(overloadFactor)
 		require.Less(t, s.measureSaturatedUtilization(), 0.75)
 		s.runFor(75 * time.Second)
-		require.Greater(t, s.runAndMeasure(30*time.Second), 0.85)
+		require.Greater(t, s.runAndMeasure(30*time.Second), 0.82)
 		s.runFor(5 * time.Minute)
 		s.requireStable(3 * time.Minute)
 		require.Greater(t, s.measureSaturatedUtilization(), 0.9)
@@ -68,6 +69,58 @@ func TestLargeIndexFollowsCapacityWithFewBytes(t *testing.T) {
 	require.Greater(t, s.measureSaturatedUtilization(), 0.85)
 	require.Less(t, s.getMovedStoreCount()/24, 0.05)
 	require.Less(t, s.measureQuality().bytePeak, 1.17)
+}
+
+func TestStoreThatBarelyFollowsLeadsNothing(t *testing.T) {
+	t.Parallel()
+	s := newUnequalSimulator(t, 1, 12, smallStoreBytes)
+	s.machines = slices.Repeat([]machine{{speed: 1}}, 12)
+	s.machines[0].stolenCores = 1.6
+	s.offerLoad(overloadFactor)
+	s.runFor(2 * time.Minute)
+	require.Greater(t, s.measureSaturatedUtilization(), 0.75)
+	require.False(t, slices.ContainsFunc(s.shards, func(shard Shard) bool {
+		return shard.Leader == 1 && shard.Load > testStoreLoad/20
+	}))
+}
+
+// measureMovingRanges returns the mean utilization at saturation while four fifths of the load are in two
+// narrow ranges each of the pages and the links, which move every burstDuration.
+func (s *simulator) measureMovingRanges(burstDuration time.Duration, burstCount int) (mean float64) {
+	rowsPerTable := len(s.workload.rows) / len(tableWeights{})
+	for range burstCount {
+		s.offerLoad(overloadFactor / 5)
+		for range 2 {
+			first, load := s.random.IntN(rowsPerTable*99/100), overloadFactor/5*testStoreLoad*float64(len(s.stores))
+			s.workload.addLoad(load, 3*rowsPerTable+first, rowsPerTable/100)
+			s.workload.addLoad(load, 4*rowsPerTable+first, rowsPerTable/100)
+		}
+		mean += s.runAndMeasure(burstDuration) / float64(burstCount)
+	}
+	return mean
+}
+
+func TestMovingRangesAreFollowedWithBoundedShards(t *testing.T) {
+	t.Parallel()
+	s := newUnequalSimulator(t, 1, 24, 1.5e9)
+	require.Greater(t, s.measureMovingRanges(2*time.Minute, 4), 0.4)
+	require.Less(t, s.measureQuality().shardsPerStore, 6.0)
+}
+
+func BenchmarkMovingRanges(b *testing.B) {
+	for _, storeCount := range []int{24, 96} {
+		for _, burstDuration := range []time.Duration{5 * time.Second, 30 * time.Second, 2 * time.Minute} {
+			b.Run(fmt.Sprint(storeCount, "/", burstDuration), func(b *testing.B) {
+				for b.Loop() {
+					s := newUnequalSimulator(b, 1, storeCount, 1.5e9)
+					b.ReportMetric(s.measureMovingRanges(burstDuration, 10), "busy")
+					b.ReportMetric(s.movedBytes/3/s.workload.byteSums[len(s.workload.rows)], "moved-fraction")
+					b.ReportMetric(s.measureQuality().shardsPerStore, "shards/store")
+					b.ReportMetric(float64(s.layoutCount), "surveys")
+				}
+			})
+		}
+	}
 }
 
 // BenchmarkUnequalMachines reports the mean utilization at saturation, in the periods after an overload

@@ -115,10 +115,9 @@ func TestEmptyPinnedShardsSpreadByCount(t *testing.T) {
 		maxCount := 1 + meanCount + max(minPinsTolerance, pinsTolerance*meanCount)
 		require.LessOrEqual(t, float64(slices.Max(replicaCounts)), maxCount, "%v", replicaCounts)
 		// Leadership moves only within a shard, so the bound is between its stores.
-		tolerance := int(computeTolerance(int64(len(s.shards)), len(s.stores)))
 		for _, shard := range s.shards {
 			for _, replica := range shard.Replicas {
-				require.LessOrEqual(t, leaderCounts[shard.Leader-1]-leaderCounts[replica.Store-1], tolerance)
+				require.LessOrEqual(t, leaderCounts[shard.Leader-1]-leaderCounts[replica.Store-1], 1)
 			}
 		}
 	})

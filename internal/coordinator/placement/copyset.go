@@ -43,20 +43,21 @@ func (s *Survey) listPresentCopysets() (sets []copyset) {
 	return sets
 }
 
-// sumStoreShares returns the sum of the shares of each store's sets.
-func (s *Survey) sumStoreShares(sets []copyset) []float64 {
-	shares := make([]float64, len(s.stores))
+// sumStoreShares returns the sums of the shares and of the load shares of each store's sets.
+func (s *Survey) sumStoreShares(sets []copyset) (shares, loadShares []float64) {
+	shares, loadShares = make([]float64, len(s.stores)), make([]float64, len(s.stores))
 	for _, set := range sets {
 		for _, store := range set.stores {
-			shares[store] += set.share
+			shares[store], loadShares[store] = shares[store]+set.share, loadShares[store]+set.loadShare
 		}
 	}
-	return shares
+	return shares, loadShares
 }
 
 // fitShares scales the shares of sets to the quotas of their stores, and divides the load by their capacities.
 func (s *Survey) fitShares(sets []copyset) []copyset {
-	storeShares, shares, loadShares := s.sumStoreShares(sets), make([]float64, len(sets)), make([]float64, len(sets))
+	storeShares, _ := s.sumStoreShares(sets)
+	shares, loadShares := make([]float64, len(sets)), make([]float64, len(sets))
 	for index, set := range sets {
 		for _, store := range set.stores {
 			shares[index] += (s.quotas[store] + epsilon) * (set.share + epsilon) / (storeShares[store] + epsilon)

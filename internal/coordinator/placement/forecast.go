@@ -42,7 +42,7 @@ func (p *Planner) setForecastLayout(now time.Time, r *round) {
 	for store := range r.stores {
 		r.stores[store].spareBytes = unlimitedBytes
 	}
-	r.utilization = 1
+	r.isBusy = true
 	s := newSurvey(r, p.config)
 	segments, sets := s.listSegments(samples), s.chooseCopysets()
 	replicas := s.stripeSegments(segments, sets).balanceBins(s.getSpanLimit(maxSpanFactor))

@@ -35,11 +35,10 @@ type targetShard struct {
 // chooseLayout returns the best layout that is within the budget. It assigns rows to copysets, and within
 // those to leaders. Both steps begin with the present state and change little of it.
 func (s *Survey) chooseLayout(segments []segment) (target layout, isOverBudget bool) {
-	presentSets := s.fitShares(s.listPresentCopysets())
 	if s.needsSingleMoves() {
 		target = s.computeSingleMoveLayout()
 	}
-	if sets := presentSets; target == nil {
+	if sets := s.presentSets; target == nil {
 		if s.regroupsStores {
 			sets = s.chooseCopysets()
 		}
@@ -49,11 +48,11 @@ func (s *Survey) chooseLayout(segments []segment) (target layout, isOverBudget b
 		return target, false
 	}
 	// Ranges with a high load and few bytes may still be worth moving.
-	replicas := s.assignNearestCopysets(segments, presentSets)
+	replicas := s.assignNearestCopysets(segments, s.presentSets)
 	replicas.byteCost += budgetCost * s.tolerance[dimensionBytes] / s.copyBudget
-	target = s.balanceLeaders(replicas.balanceBins(s.getSpanLimit(maxShardFactor)), presentSets)
+	target = s.balanceLeaders(replicas.balanceBins(s.getSpanLimit(maxShardFactor)), s.presentSets)
 	if s.computeCopiedBytes(segments, target) > s.copyBudget {
-		target = s.balanceLeaders(replicas, presentSets)
+		target = s.balanceLeaders(replicas, s.presentSets)
 	}
 	return target, true
 }
@@ -129,7 +128,7 @@ func (s *Survey) assignNearestCopysets(segments []segment, sets []copyset) *assi
 
 func (s *Survey) balanceCopysets(segments []segment, sets []copyset) *assignment {
 	a := s.assignNearestCopysets(segments, sets)
-	isCheap := s.computeStoreMean(dimensionBytes) <= maxRestripeStoreBytes || len(s.listPresentCopysets()) == 1
+	isCheap := s.computeStoreMean(dimensionBytes) <= maxRestripeStoreBytes || len(s.presentSets) == 1
 	if excess := a.sumExcess(); isCheap && excess > max(1, restripeFraction*s.normalize(s.total).computeSum()) {
 		// A hot row is an excess in any assignment.
 		if striped := s.stripeSegments(segments, sets); striped.sumExcess() < (1-restripeFraction)*excess {
@@ -158,7 +157,7 @@ func (s *Survey) assignLeaders(replicas *assignment, sets []copyset) *assignment
 		listStores:     func(bin int) []storeIndex { return []storeIndex{storeIndex(bin)} },
 	}
 	// A weight becomes the cost that the leader has beyond a follower, in multiples of a store's tolerance.
-	loadFactor := (1 - followerCost) * float64(s.replicaCount) / s.getCostPerLoad()
+	loadFactor := (1 - followerCost) / s.getCostPerReplicaLoad()
 	setWeights, replicaLoads := make([]vector, len(sets)), make([]float64, len(s.stores))
 	for i := range a.segments {
 		current := &a.segments[i]

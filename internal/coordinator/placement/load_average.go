@@ -1,7 +1,5 @@
 package placement
 
-import "slices"
-
 const (
 	// loadWeight averages a shard's load over about 10 seconds of rounds.
 	loadWeight = 0.05
@@ -21,9 +19,8 @@ type loadAverage struct {
 // starts empty, and over pauses of the cluster's load.
 type loadAverages map[shardEpoch]loadAverage
 
-// update adds a measurement, and returns a copy of shards with the average loads. isNew
-// reports a total far above the average.
-func (a *loadAverages) update(shards []Shard) (averaged []Shard, isNew bool) {
+// update replaces the measured loads of shards by their averages. isNew reports a total far above the average.
+func (a *loadAverages) update(shards []Shard, isBusy bool) (isNew bool) {
 	isMeasured := func(s *Shard) bool { return s.Leader != 0 && !s.IsLoadUnknown }
 	var measuredTotal, averageTotal float64
 	for i := range shards {
@@ -33,15 +30,19 @@ func (a *loadAverages) update(shards []Shard) (averaged []Shard, isNew bool) {
 		}
 	}
 	// Below half of the usual load, a measurement counts in proportion to its total. So the
-	// few requests during a pause do not replace the distribution that will resume.
+	// few requests during a pause do not replace the distribution that will resume. But a total
+	// that has fallen because a hot range saturates one store is no pause.
 	activity := min(1, (2*measuredTotal+1)/(averageTotal+1))
+	if isBusy {
+		activity = 1
+	}
 	// A multiple of the usual load is a new load, about which the averages say little.
 	if isNew = measuredTotal > newLoadFactor*max(averageTotal, minLoadTolerance); isNew {
 		a.restart()
 	}
-	averaged, next := slices.Clone(shards), make(loadAverages, len(shards))
-	for i := range averaged {
-		s := &averaged[i]
+	next := make(loadAverages, len(shards))
+	for i := range shards {
+		s := &shards[i]
 		average, isKnown := (*a)[shardEpoch{s.ID, s.Epoch}]
 		switch {
 		case isMeasured(s) && isKnown:
@@ -56,7 +57,7 @@ func (a *loadAverages) update(shards []Shard) (averaged []Shard, isNew bool) {
 		}
 	}
 	*a = next
-	return averaged, isNew
+	return isNew
 }
 
 // restart makes the next measurements replace the averages, unless the load has paused.

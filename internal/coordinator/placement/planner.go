@@ -89,7 +89,16 @@ func NewPlanner(config Config) *Planner {
 // by running or lacks a quorum. It never gives a replica or a leader to a store that is not
 // live. It does not modify its arguments.
 func (p *Planner) Plan(now time.Time, stores []Store, shards []Shard, running []Operation) ([]Operation, *Survey) {
-	shards, isNewLoad := p.loads.update(shards)
+	shards = slices.Clone(shards)
+	r := newRound(stores, shards, running, p.config.ReplicaCount)
+	if len(r.liveStores) == 0 {
+		return nil, nil
+	}
+	isRunning := func(kind Kind) bool {
+		return slices.ContainsFunc(running, func(operation Operation) bool { return operation.Kind == kind })
+	}
+	p.capacities.update(r, stores, p.target == nil && !isRunning(MoveReplica))
+	isNewLoad := p.loads.update(shards, r.isBusy)
 	// While a layout is in progress, shards have no load or are new, so the averages understate it.
 	isNewLoad = isNewLoad && (p.target == nil || sumLoads(shards) > newLoadFactor*newLoadFactor*p.targetLoad)
 	// A layout and its backoff belong to the stores and the load for which it was made.
@@ -104,14 +113,6 @@ func (p *Planner) Plan(now time.Time, stores []Store, shards []Shard, running []
 	if p.target == nil && now.After(p.forecastDeadline) {
 		p.forecast = nil
 	}
-	r := newRound(stores, shards, running, p.config.ReplicaCount)
-	if len(r.liveStores) == 0 {
-		return nil, nil
-	}
-	isRunning := func(kind Kind) bool {
-		return slices.ContainsFunc(running, func(operation Operation) bool { return operation.Kind == kind })
-	}
-	p.capacities.update(r, stores, p.target == nil && !isRunning(MoveReplica))
 	isReached := r.planOperations(p.target)
 	isActive := len(running)+len(r.operations) > 0
 	if isActive {

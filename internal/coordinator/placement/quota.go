@@ -1,7 +1,5 @@
 package placement
 
-import "slices"
-
 const (
 	// usableSpaceFraction of the space that a store has for replicas bounds its quota. The
 	// rest lets shards grow, and arrive before others have left.
@@ -52,32 +50,6 @@ func (p *round) computeQuotas() []float64 {
 		quotas, _ = p.distributeQuotas(limits)
 	}
 	return quotas
-}
-
-// computeLoadQuotas returns the fraction of the load of which each store should hold a replica. All stores
-// of a copyset hold the same load, so that is its quota times the mean capacity of its present copysets.
-func (p *round) computeLoadQuotas(quotas []float64) []float64 {
-	loadQuotas, weights := make([]float64, len(p.stores)), make([]float64, len(p.stores))
-	addCopyset := func(stores []storeIndex, weight float64) {
-		capacity := p.computeCopysetCapacity(stores, quotas)
-		for _, store := range stores {
-			loadQuotas[store], weights[store] = loadQuotas[store]+weight*capacity, weights[store]+weight
-		}
-	}
-	for i := range p.shards {
-		addCopyset(p.shards[i].voters, p.shards[i].Load+1)
-	}
-	for _, store := range p.liveStores {
-		if weights[store] == 0 {
-			addCopyset(slices.Repeat([]storeIndex{store}, p.replicaCount), 1)
-		}
-		loadQuotas[store] *= quotas[store] / weights[store]
-	}
-	scaleToUnitSum(loadQuotas)
-	for store := range loadQuotas {
-		loadQuotas[store] *= float64(p.replicaCount)
-	}
-	return loadQuotas
 }
 
 // distributeQuotas returns the max-min fair quotas under the limits of the stores.

@@ -68,15 +68,11 @@ type round struct {
 	storeIndexes map[uint64]storeIndex
 	liveStores   []storeIndex
 	// liveCounts holds the number of live stores in each failure domain.
-	liveCounts []int
-	shards     []shardView
-	// replicaTolerance is the difference in replica counts that is left alone.
-	replicaTolerance int64
-	hasLargeStores   bool
-	// utilization is the fraction of the live stores' cores that their load uses.
-	utilization float64
-	// peers is a lazily built matrix of the stores that share a shard.
-	peers      []bool
+	liveCounts     []int
+	shards         []shardView
+	hasLargeStores bool
+	// isBusy means that the load of some store may soon limit the cluster.
+	isBusy     bool
 	operations []Operation
 }
 
@@ -98,18 +94,12 @@ func newRound(stores []Store, shards []Shard, running []Operation, replicaCount 
 	}
 	p.addShards(shards)
 	p.applyRunning(running)
-	var total, totalBytes int64
+	var totalBytes int64
 	for i := range p.stores {
-		total, totalBytes = total+p.stores[i].replicaCount, totalBytes+p.stores[i].sizeBytes
+		totalBytes += p.stores[i].sizeBytes
 	}
 	p.hasLargeStores = len(p.liveStores) >= minLargeStoreCount && totalBytes >= minLargeStoreBytes*int64(len(p.liveStores))
-	p.replicaTolerance = computeTolerance(total, len(p.liveStores))
 	return p
-}
-
-// computeTolerance returns 5% of the mean count, and at least 1.
-func computeTolerance(total int64, storeCount int) int64 {
-	return max(1, total/int64(20*max(1, storeCount)))
 }
 
 func (p *round) addDomain() int {
@@ -302,8 +292,5 @@ func (p *round) planMove(s *shardView, from, to storeIndex, limit int) {
 		return
 	}
 	p.applyMove(s, from, to)
-	if to != noStore && p.peers != nil {
-		p.addPeers(s, from, to)
-	}
 	p.operations = append(p.operations, Operation{Kind: MoveReplica, Shard: s.ID, From: p.getStoreID(from), To: p.getStoreID(to)})
 }

@@ -13,32 +13,31 @@ const (
 	maxTableGroupCount = 4
 	// Tables with less than minTableGroupFraction of the weight are not worth a shard on every store.
 	minTableGroupFraction = 0.02
-	// A store that should lead less than minLeaderShare of its copyset's load gets no stripe.
-	minLeaderShare = 0.1
 )
 
-// stripeBin is the leader and the index of the copyset of one span in each stripe.
+// stripeBin is one span of each stripe, and has the fraction share of its weight.
 type stripeBin struct {
-	copysetIndex int
-	leader       storeIndex
+	copysetIndex, rank int
+	leader             storeIndex
+	share              float64
 }
 
 // stripeSegments assigns segments regardless of where they are, and sets their leaders. It cuts each group
 // of tables into stripes of equal weight, and each stripe into one span for each leader.
 func (s *Survey) stripeSegments(segments []segment, sets []copyset) *assignment {
 	a := newCopysetAssignment(segments, sets)
-	bins, shares := s.listStripeBins(sets, sumWeights(segments))
+	bins := s.listStripeBins(sets, sumWeights(segments))
 	stripeCount := max(1, maxTableGroupCount*s.targetShardCount/shardsPerStore/len(bins))
 	groups := groupByTable(a.segments, min(stripeCount, maxTableGroupCount))
 	index := 0
 	for _, group := range groups {
 		stripeWeight := sumWeights(group).computeSum() / float64(stripeCount/len(groups))
-		bin, remainingWeight := 0, shares[0]*stripeWeight
+		bin, remainingWeight := 0, bins[0].share*stripeWeight
 		for i := range group {
 			weight, previousBin := group[i].weight.computeSum(), bin
 			for remainingWeight+epsilon < weight/2 {
 				bin = (bin + 1) % len(bins)
-				remainingWeight += shares[bin] * stripeWeight
+				remainingWeight += bins[bin].share * stripeWeight
 			}
 			remainingWeight -= weight
 			group[i].leader, group[i].startsShard = bins[bin].leader, i == 0 || bin != previousBin || group[i].isPinned
@@ -49,42 +48,21 @@ func (s *Survey) stripeSegments(segments []segment, sets []copyset) *assignment 
 	return a
 }
 
-// listStripeBins returns the spans of a stripe, and the fraction of its weight that each gets. Neighbors
-// are in different copysets, so that a hot range which covers several of them loads many stores.
-func (s *Survey) listStripeBins(sets []copyset, total vector) (bins []stripeBin, shares []float64) {
-	leaders, leaderWeights := make([][]storeIndex, len(sets)), make([]map[storeIndex]float64, len(sets))
+// listStripeBins puts neighbors into different copysets, so that a hot range over several loads many stores.
+func (s *Survey) listStripeBins(sets []copyset, total vector) (bins []stripeBin) {
 	ledShares := make([]float64, len(s.stores))
 	for index, set := range sets {
-		weights := map[storeIndex]float64{}
-		for position, share := range s.computeLeaderShares(set.stores, s.quotas) {
-			if store := set.stores[position]; share >= min(minLeaderShare, 0.5/float64(s.replicaCount)) {
-				leaders[index], weights[store] = append(leaders[index], store), share
-			}
-		}
+		share := (total.scaleByKind(set.loadShare, set.share).computeSum() + epsilon) / (total.computeSum() + epsilon)
 		// Copysets that overlap have smaller shares, and so get fewer leaders.
-		slices.SortStableFunc(leaders[index], func(x, y storeIndex) int { return cmp.Compare(ledShares[x], ledShares[y]) })
-		leaderCount := int(math.Round(set.share * float64(len(s.liveStores))))
-		leaders[index] = leaders[index][:min(max(leaderCount, 1), len(leaders[index]))]
-		var shareSum float64
-		for _, leader := range leaders[index] {
-			shareSum += weights[leader]
-		}
-		for _, leader := range leaders[index] {
-			ledShares[leader] += set.share * weights[leader] / shareSum
-			weights[leader] *= (total.scaleByKind(set.loadShare, set.share).computeSum() + epsilon) / shareSum
-		}
-		leaderWeights[index] = weights
-	}
-	for rank := range s.replicaCount {
-		for index := range sets {
-			if rank < len(leaders[index]) {
-				leader := leaders[index][rank]
-				bins, shares = append(bins, stripeBin{index, leader}), append(shares, leaderWeights[index][leader])
-			}
+		leaderCount := min(max(math.Round(set.share*float64(len(s.liveStores))), 1), float64(s.replicaCount))
+		for rank := range int(leaderCount) {
+			leader := slices.MinFunc(set.stores, func(x, y storeIndex) int { return cmp.Compare(ledShares[x], ledShares[y]) })
+			ledShares[leader] += set.share / leaderCount
+			bins = append(bins, stripeBin{index, rank, leader, share / leaderCount})
 		}
 	}
-	scaleToUnitSum(shares)
-	return bins, shares
+	slices.SortStableFunc(bins, func(x, y stripeBin) int { return x.rank - y.rank })
+	return bins
 }
 
 // groupByTable cuts segments where the table changes, and then joins the lightest group to its lighter

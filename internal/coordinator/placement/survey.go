@@ -16,10 +16,9 @@ const (
 	minLoadTolerance  = 500
 	minBytesTolerance = 64 << 20
 	minPinsTolerance  = 2
-	// Once every store has replicas, it may also have any load up to harmlessUtilization, and an excess of
-	// harmlessBytes. Such an imbalance limits nothing, and some store of several hundred always has one.
-	harmlessUtilization = 0.5
-	harmlessBytes       = 512 << 20
+	// Once every store has replicas, it may have an excess of harmlessBytes, and any load while none is busy.
+	// Such an imbalance limits nothing, and some store of several hundred always has one.
+	harmlessBytes = 512 << 20
 	// A table with minPresplitCount pinned shards was split in advance, to spread the load that it expects.
 	minPresplitCount = 4
 
@@ -46,6 +45,7 @@ type Survey struct {
 	// quotas has the fraction of the bytes and pins of which each store should hold a replica, and
 	// loadQuotas that of the load.
 	quotas, loadQuotas []float64
+	presentSets        []copyset
 	targetShardCount   int
 	pinCount           int
 	// hasEmptyStore is set in a new cluster, and after stores were added.
@@ -104,11 +104,15 @@ func newSurvey(r *round, config Config) *Survey {
 		return s.stores[store].replicaCount == 0 && s.quotas[store] > 0
 	})
 	if !s.hasEmptyStore {
-		harmlessExcess := (harmlessUtilization/(s.utilization+epsilon) - 1) * s.computeStoreMean(dimensionLoad)
-		s.tolerance[dimensionLoad] = max(s.tolerance[dimensionLoad], harmlessExcess)
+		if !s.isBusy {
+			s.tolerance[dimensionLoad] += float64(2*s.replicaCount) * slices.Max(s.sumReplicaLoads())
+		}
 		s.tolerance[dimensionBytes] = max(s.tolerance[dimensionBytes], harmlessBytes)
 	}
-	s.loadQuotas = s.computeLoadQuotas(s.quotas)
+	s.presentSets = s.fitShares(s.listPresentCopysets())
+	if _, s.loadQuotas = s.sumStoreShares(s.presentSets); s.hasEmptyStore {
+		s.loadQuotas = s.quotas
+	}
 	fullCount := shardsPerStore * len(r.liveStores)
 	if len(r.liveStores) == r.replicaCount {
 		// Every store has every row, so only the leaders need shards.
@@ -127,7 +131,7 @@ func (s *Survey) excludeSpareStores() {
 	if s.hasLargeStores || !slices.ContainsFunc(s.liveStores, isEmpty) {
 		return
 	}
-	quotas := s.sumStoreShares(s.chooseCopysets())
+	quotas, _ := s.sumStoreShares(s.chooseCopysets())
 	isSpare := func(store storeIndex) bool { return isEmpty(store) && quotas[store] == 0 && s.quotas[store] > 0 }
 	if slices.ContainsFunc(s.liveStores, isSpare) {
 		s.quotas = quotas
@@ -182,10 +186,9 @@ func (s *Survey) listStoreLoads() map[uint64]StoreLoad {
 	costs, replicaLoads, excesses := s.sumCosts(), s.sumReplicaLoads(), s.computeLeaderExcesses()
 	loads := make(map[uint64]StoreLoad, len(s.liveStores))
 	for _, store := range s.liveStores {
-		costPerReplicaLoad := s.getCostPerLoad() / float64(s.replicaCount)
-		if replicaLoads[store] > 0 {
-			costPerReplicaLoad = (costs[store] - (1-followerCost)*excesses[store]) / replicaLoads[store]
-		}
+		// A store with almost no load is expected to lead an equal part.
+		fairCost := costs[store] - (1-followerCost)*excesses[store] + minLoadTolerance*s.getCostPerReplicaLoad()
+		costPerReplicaLoad := fairCost / (replicaLoads[store] + minLoadTolerance)
 		plannedCost := costPerReplicaLoad * s.loadQuotas[store] * s.total[dimensionLoad]
 		loads[s.stores[store].id] = StoreLoad{s.stores[store].capacity, costs[store], plannedCost}
 	}
@@ -198,7 +201,7 @@ func (s *Survey) computeCostImbalance(loads map[uint64]StoreLoad) (imbalance flo
 	for i := range s.shards {
 		imbalance = max(imbalance, s.shards[i].Load/s.config.SplitLoad)
 	}
-	costTolerance := s.tolerance[dimensionLoad] * s.getCostPerLoad() / float64(s.replicaCount)
+	costTolerance := s.tolerance[dimensionLoad] * s.getCostPerReplicaLoad()
 	for _, load := range loads {
 		imbalance = max(imbalance, (load.Cost-load.PlannedCost)/load.Capacity/costTolerance)
 	}
@@ -230,7 +233,7 @@ func (s *Survey) hasSurplusShards() bool { return len(s.shards) > s.getMaxShardC
 
 // hasSurplusPeers reports whether the stores have too many peers, and new copysets would lower that.
 func (s *Survey) hasSurplusPeers() bool {
-	peerCount := s.measurePeers(s.listPresentCopysets())
+	peerCount := s.measurePeers(s.presentSets)
 	return peerCount > s.getPeerLimit() && peerCount > s.measurePeers(s.chooseCopysets())
 }
 

@@ -43,6 +43,9 @@ func (v vector) computeDotProduct(other vector) (product float64) {
 	return product
 }
 
+// computeSizeImbalance is computeImbalance without the load.
+func (v vector) computeSizeImbalance() float64 { return v.scaleByKind(0, 1).computeImbalance() }
+
 // computeImbalance takes a store's deviations in multiples of the tolerance. A deficit counts
 // half, since it limits no throughput.
 func (v vector) computeImbalance() float64 {
