@@ -2,15 +2,16 @@ package observer
 
 import (
 	"cmp"
+	"runtime"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/protocol/workerclient"
 )
 
 const (
-	// Another worker is activated above batchesPerWorker batches in a round. With two, a
-	// worker's batches are at least half full.
-	batchesPerWorker = 2
+	// Another worker is activated above one batch in a round for each coresPerBatch, within these bounds. With
+	// two, a worker's batches are at least half full. With four they are fuller, and share more messages.
+	coresPerBatch, minBatchesPerWorker, maxBatchesPerWorker = 2, 2, 4
 	// failureMemory is how long a store counts as failing. It exceeds the delay with
 	// which a store offers failed rows again.
 	failureMemory = 3 * time.Second
@@ -64,7 +65,7 @@ func (g *gatherer) hasSurge(now time.Time) bool {
 }
 
 // measureDemand returns the fields of the same names of workerclient.WorkerReport. One worker's share
-// is batchesPerWorker batches of the target size in each round, or what its slots complete if that is less.
+// is a few batches of the target size in each round, or what its slots complete if that is less.
 func (g *gatherer) measureDemand(now time.Time) (stores []workerclient.StoreLoad, throughput float64, isBacklogged bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -73,6 +74,7 @@ func (g *gatherer) measureDemand(now time.Time) (stores []workerclient.StoreLoad
 	if isObserverBound {
 		slotLimit = min(slotLimit, g.observerBoundWindow)
 	}
+	batchesPerWorker := min(max(runtime.GOMAXPROCS(0)/coresPerBatch, minBatchesPerWorker), maxBatchesPerWorker)
 	fullRate := float64(batchesPerWorker*g.getTargetBatchRows()) / periodSeconds
 	maxRate := min(fullRate, float64(slotLimit*g.maxBatchRows)/g.batchDuration.Seconds())
 	totalRate, remainingCount := g.sumSources(now)

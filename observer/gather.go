@@ -16,7 +16,7 @@ const (
 	// gatherTimeout is how long a round waits for half of its claims.
 	gatherTimeout = 500 * time.Millisecond
 	// maxRoundBatchCount bounds the rows and cells that one round claims.
-	maxRoundBatchCount = 6
+	maxRoundBatchCount = 2 * maxBatchesPerWorker
 	// maxPolledRowCount bounds the rows of an idle store's claim, which come without cells. The round that
 	// follows it immediately claims the others.
 	maxPolledRowCount = 16

@@ -63,6 +63,10 @@ Longer ticks were tried on a busy host, one run each. They save CPU only far bel
 | 75, 4 | 444; 0.93 | 398; 2.26 |
 | 100, 4 | 385; 1.18 | 395; 3.47 |
 
+## Batches for each worker
+
+On 96 stores at 112,000 changes a second, 28 workers made 105 transactions a second of 1,065 rows. Each worker sends to every store in every round, so a worker with eight cores now takes four batches a round instead of two. On three stores and 16 busy cores, two alternating pairs of `bench --saturate` gave 2,063 and 2,073 changes per CPU-second, against 1,921 and 1,936.
+
 ## Measurements
 
 160115b5 and 750b2cb7 alternated on a 32-core AMD EPYC VM, and passed `verify`. The first already forced no elections of busy stores, and neither had admission by the drain rate. 16 cores ran the 12 stores of unequal speed, and the others `bench --saturate --duration 20s --preload 50000` on three stores.
