@@ -146,6 +146,10 @@ func readNodeAttributes(node *html.Node, names []string) (values [3][]byte, hasF
 // formattingNames are the elements that the parser copies into each later block until they are closed.
 var formattingNames = strings.Fields("a b big code em font i nobr s small strike strong tt u")
 
+// inlineNames are common elements whose tags neither change the tokenizer's state, nor keep the end tag
+// of an enclosing formatting element from closing it.
+var inlineNames = append(strings.Fields("span br wbr img sub sup abbr kbd var time svg g path use"), formattingNames...)
+
 // estimateNodeCount bounds the size of the tree of document, within a small factor. The size of the
 // document does not, since each tag can make the parser copy all unclosed formatting elements. Which
 // bytes are markup is not known yet, so each "<" counts as a tag.
@@ -153,7 +157,7 @@ func estimateNodeCount(document []byte) int {
 	// The parser keeps three equal formatting elements, and one link.
 	const maxEqualCount = 3
 	countByTag := map[string]int{}
-	tagCount, copiedCount, linkCount, scannedBytes := 0, 0, 0, 0
+	tagCount, copiedCount, linkCount, innerCopyCount, scannedBytes := 0, 0, 0, 0, 0
 	for rest, hasTag := document, true; hasTag; tagCount++ {
 		_, rest, hasTag = bytes.Cut(rest, []byte("<"))
 		index := slices.IndexFunc(formattingNames, func(name string) bool { return hasTagName(rest, name) })
@@ -163,13 +167,14 @@ func estimateNodeCount(document []byte) int {
 		var tag tokenizer
 		tag.readTag(rest, tokenStartTag)
 		source := rest[:len(rest)-len(tag.unread)]
-		if scannedBytes += len(source); scannedBytes > 8*len(document)+1<<20 {
+		// A node has the memory of three attributes.
+		weight, content := 1+countAttributes(tag.attributes)/3, tokenizer{unread: tag.unread}
+		innerTagCount, isClosed := skipInlineContent(&content, tag.element)
+		if scannedBytes += len(rest) - len(content.unread); scannedBytes > 32*len(document)+1<<20 {
 			return maxTreeNodeCount + 1 // The tags overlap, and reading them all would take quadratic time.
 		}
-		// A node has the memory of three attributes.
-		weight := 1 + countAttributes(tag.attributes)/3
-		if _, next, _ := bytes.Cut(tag.unread, []byte("<")); isEndTagOf(next, tag.element) {
-			continue // It has only text, and is never copied.
+		if isClosed {
+			innerCopyCount += innerTagCount * weight // Only the tags inside it can copy it.
 		} else if tag.element == atom.A {
 			linkCount = max(linkCount, weight)
 		} else if countByTag[string(source)]++; countByTag[string(source)] <= maxEqualCount {
@@ -180,7 +185,23 @@ func estimateNodeCount(document []byte) int {
 		}
 	}
 	// Each tag adds an element and a text. Attributes take at most the memory of one node in six bytes.
-	return tagCount*(2+copiedCount+linkCount) + len(document)/6
+	return tagCount*(2+copiedCount+linkCount) + innerCopyCount + len(document)/6
+}
+
+// skipInlineContent reads what follows a start tag of element. isClosed reports that its end tag
+// follows innerTagCount tags of other inlineNames, and so certainly closes it.
+func skipInlineContent(content *tokenizer, element atom.Atom) (innerTagCount int, isClosed bool) {
+	for {
+		switch token := content.readToken(); {
+		case token == tokenText:
+		case token == tokenEnd || token == tokenComment || !slices.Contains(inlineNames, string(content.name)):
+			return 0, false
+		case content.element == element:
+			return innerTagCount, token == tokenEndTag
+		default:
+			innerTagCount++
+		}
+	}
 }
 
 func countAttributes(text []byte) (count int) {

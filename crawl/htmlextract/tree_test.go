@@ -173,6 +173,28 @@ func TestLinkOfSVGMayUseXLink(t *testing.T) {
 	}
 }
 
+func TestClosedFormattingElementsDoNotExceedLimitOfTree(t *testing.T) {
+	var body strings.Builder
+	for index := range 2000 {
+		fmt.Fprintf(&body, `<p><b id=%d><a href=/%[1]d>text</a></b><code id=%[1]d><span>code</span></code>`, index)
+		fmt.Fprintf(&body, `<i class=icon-%d><svg><path/></svg></i>`, index)
+	}
+	require.Len(t, extractBody(treeTrigger+body.String(), "").Links, 2000)
+}
+
+func TestEstimateCountsFormattingElementWhoseEndTagMayHaveNoEffect(t *testing.T) {
+	for _, content := range []string{
+		"<!--</b>-->", "<script></b></script>", "<table></b></table>", "<b></b>", "<br id='</b>'>",
+	} {
+		var body strings.Builder
+		for index := range 200 {
+			fmt.Fprintf(&body, "<b id=%d>%s", index, content)
+		}
+		document := "<p>" + body.String() + strings.Repeat("<p>x", 6000)
+		require.Greater(t, estimateNodeCount([]byte(document)), maxTreeNodeCount, content)
+	}
+}
+
 func TestPageWhoseTreeExceedsItsLimitsIsRejected(t *testing.T) {
 	const script = `<script>html = '<a href=/script>'</script>`
 	nestSpans := func(depth int) string {
