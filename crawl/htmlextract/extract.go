@@ -25,8 +25,8 @@ type Options struct {
 	XHTML bool
 	// Refresh is the value of the Refresh header, which precedes any meta refresh.
 	Refresh string
-	// DetectsSelfRedirect makes a page a redirect to its own URL if it refreshes to that URL, and has no
-	// link and too little text to identify it. On any other page, such a refresh is ignored.
+	// DetectsSelfRedirect makes a page a redirect to its own URL if it refreshes to that URL without a
+	// fragment, and has no link and too little text to identify it. Any other such refresh is ignored.
 	DetectsSelfRedirect bool
 	// MaxMemoryBytes is that of crawl.LinkBuilder.
 	MaxMemoryBytes int
@@ -60,7 +60,8 @@ func ExtractPage(change *crawl.Change, document []byte, options Options) (crawl.
 		return crawl.LinkStats{}, nil
 	}
 	stats := page.builder.Build(change)
-	if target != "" && options.DetectsSelfRedirect && len(change.Links) == 0 && !page.text.isIdentifying() {
+	reloadsPage := target != "" && !page.refresh.HasFragment
+	if reloadsPage && options.DetectsSelfRedirect && len(change.Links) == 0 && !page.text.isIdentifying() {
 		change.Kind, change.RedirectTo = crawl.KindRedirect, target
 		return crawl.LinkStats{}, nil
 	}

@@ -15,8 +15,11 @@ var refreshPattern = regexp.MustCompile(`(?is)\A\s*(?:(\d+)|\.)[\d.]*(?:\z|(?:\s
 // the first valid directive decides. The zero value has seen none.
 type Refresh struct {
 	// Target is the normalized URL that the page loads with no delay, or "".
-	Target    string
-	isDecided bool
+	Target string
+	// HasFragment reports that the directive names a part of Target. If Target is the page's own URL,
+	// a browser then scrolls the page, and loads nothing.
+	HasFragment bool
+	isDecided   bool
 }
 
 // AddDirective adds the value of a Refresh header or the content of a meta refresh.
@@ -37,6 +40,6 @@ func (r *Refresh) AddDirective(directive string, base *urlnorm.Base) {
 		return
 	}
 	if target, err := base.Resolve(strings.Clone(urlnorm.EscapeInvalidUTF8(reference))); err == nil {
-		r.Target = target
+		r.Target, r.HasFragment = target, strings.Contains(reference, "#")
 	}
 }

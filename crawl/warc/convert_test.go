@@ -106,7 +106,8 @@ func TestPageCutAtSizeLimitIsTruncatedAndInNoCluster(t *testing.T) {
 
 func TestRefreshAndSelfRedirects(t *testing.T) {
 	const meta = `<meta http-equiv=refresh content="0; url=/meta">`
-	const selfMeta = `<meta http-equiv=refresh content="0; url=#top">`
+	const selfMeta = `<meta http-equiv=refresh content="0; url=/a/%62">`
+	const fragmentMeta = `<meta http-equiv=refresh content="0; url=b#top">`
 	for block, expected := range map[string]string{
 		htmlHeader + "\r\n" + meta + pageBody:                          "redirect /meta",
 		htmlHeader + "Refresh: 0; url=/header\r\n\r\n" + meta:          "redirect /header",
@@ -115,6 +116,7 @@ func TestRefreshAndSelfRedirects(t *testing.T) {
 		htmlHeader + "\r\n" + selfMeta + pageBody:                      pageResult,
 		htmlHeader + "\r\n" + selfMeta + strings.Repeat("text ", 40):   "live",
 		htmlHeader + "\r\n" + selfMeta + "Moved <a href=b>here</a>":    SkipSelfRedirect,
+		htmlHeader + "\r\n" + fragmentMeta + "<img src=photo.png>":     "live",
 		"HTTP/1.1 301\r\nLocation: https://EXAMPLE.com./a/%62\r\n\r\n": SkipSelfRedirect,
 	} {
 		require.Equal(t, expected, convertText(formatRecord(pageFields, block)), block)

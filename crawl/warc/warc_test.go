@@ -281,12 +281,14 @@ const watPageResponse = `"Response-Message":{"Status":"200"},"Headers":{"content
 
 func TestWAT(t *testing.T) {
 	const status200, oneLink = `"Response-Message":{"Status":"200"},`, `"Links":[{"path":"A@/href","url":"/x"}]`
-	const selfRefresh = `"Head":{"Metas":[{"http-equiv":"refresh","content":"0; url=#top"}]}`
+	const selfRefresh = `"Head":{"Metas":[{"http-equiv":"refresh","content":"0; url=b"}]}`
+	const fragmentRefresh = `"Head":{"Metas":[{"http-equiv":"refresh","content":"0; url=#top"}]}`
 	for _, testCase := range [][3]string{
 		{"response", watPageResponse, "live /d/q?a=1&b=2&copy=3&notit;|A > B|[ugc] /m|Map|[]"},
 		{"request", "", SkipRequest},
 		{"response", status200 + `"HTML-Metadata":{` + selfRefresh + `,` + oneLink + `}`, "live /x||[]"},
 		{"response", status200 + `"HTML-Metadata":{` + selfRefresh + `}`, SkipSelfRedirect},
+		{"response", status200 + `"HTML-Metadata":{` + fragmentRefresh + `}`, "live"},
 		{"response", status200 + `"HTML-Metadata":{"Head":{"Metas":[{"name":"robots","content":"none"}]},` + oneLink + `}`, "live /x||[nofollow]"},
 		{"response", status200 + `"Headers":{"x-robots-tag":["noindex","nofollow"]},"HTML-Metadata":{` + oneLink + `}`, "live /x||[nofollow]"},
 		{"response", status200 + `"HTML-Metadata":{}`, "live"},

@@ -115,7 +115,7 @@ func convertWATPage(change *crawl.Change, capture *capture) (Result, error) {
 		return Result{}, newWATRejection(err)
 	}
 	// An envelope has no text, so only its links tell a page from a redirect to another spelling of its URL.
-	if head.refresh.Target != "" && len(change.Links) == 0 {
+	if head.refresh.Target != "" && !head.refresh.HasFragment && len(change.Links) == 0 {
 		return Result{SkipReason: SkipSelfRedirect}, nil
 	}
 	if response.bodyLength != 0 && len(capture.payloadDigest) <= crawl.MaxContentHashBytes && utf8.ValidString(capture.payloadDigest) {

@@ -65,7 +65,7 @@ The first version of these rules committed 3 responses to a POST in that run. Ea
 | WARC without requests | 1.85, 1.91, 2.00 | 1.55, 1.55, 2.05 |
 | JSON Lines with `html` | 2.10, 2.15, 2.14 | 2.06, 2.10, 2.18 |
 
-The host was shared, so this shows only that nothing became much slower. One cost is new, and was not measured: with `--partition`, each process now decompresses all files of a crawl without requests, where it read 100 records of each. Giving each process only its own paths avoids that.
+The host was shared, so this shows only that nothing became much slower. One cost is new, and was [measured later](../measurements/input-and-scheduler-checks.md): with `--partition`, each process now decompresses all files of a crawl without requests, where it read 100 records of each. Giving each process only its own paths avoids that.
 
 ## No program can commit an unlinked response before its pipe ends
 
