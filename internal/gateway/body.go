@@ -11,6 +11,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/api"
 	"github.com/cutwater/cutwater/internal/api/transfer"
+	"github.com/cutwater/cutwater/internal/gateway/ingest"
 )
 
 // discardIdleTimeout ends the reading of a refused body whose client has stopped sending.
@@ -22,7 +23,7 @@ var discardBufferPool = sync.Pool{New: func() any { return new([discardBufferByt
 
 var errBodyClosed = errors.New("request body is closed")
 
-// writeRefusal sends failure, and then reads the rest of the body, as far as canDiscardMore allows.
+// writeRefusal sends failure, and then reads the rest of the body, as far as ingest.CanDiscardMore allows.
 // A client that sends its whole body before it reads would otherwise see a connection reset
 // instead of the status and Retry-After.
 func (r *request) writeRefusal(failure *api.Error) {
@@ -40,7 +41,8 @@ func (r *request) writeRefusal(failure *api.Error) {
 	// io.Discard would make a system call for each 8 KiB, just when the gateway is overloaded.
 	buffer, _ := discardBufferPool.Get().(*[discardBufferBytes]byte)
 	defer discardBufferPool.Put(buffer)
-	for startTime := time.Now(); canDiscardMore(r.ContentLength, startTime) && r.setReadDeadline(time.Now().Add(discardIdleTimeout)) == nil; {
+	for startTime := time.Now(); ingest.CanDiscardMore(r.ContentLength, startTime) &&
+		r.setReadDeadline(time.Now().Add(discardIdleTimeout)) == nil; {
 		if _, err := r.Body.Read(buffer[:]); err != nil {
 			return
 		}

@@ -61,8 +61,7 @@ func (c *currentService) serveCluster(ctx, running context.Context, cluster *cli
 	background.Go(func() { index.FollowRankingWatermark(ctx) })
 	background.Go(func() { index.MaintainBlocks(ctx, logger) })
 	background.Wait()
-	s.liveBatcher.WaitForBatches()
-	s.bulkBatcher.WaitForBatches()
+	s.ingest.WaitForBatches()
 	if errors.Is(context.Cause(ctx), client.ErrClusterReplaced) {
 		logger.Warn("opening the index again", "error", context.Cause(ctx))
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/gateway/ingest"
 )
 
 // Failure: the checkpoint file of the loader covers a blocked page, also after an unblock.
@@ -43,10 +44,10 @@ func TestIngestWithCheckpointSkipsOrReportsBlockedPage(t *testing.T) {
 		require.True(t, ingestPage("https://spam.com/").BlocksUnchecked)
 		startTime := time.Now()
 		require.True(t, ingestPage("https://b.com/").BlocksUnchecked, "the cached list may lack a block")
-		require.Less(t, time.Since(startTime), blockCheckTimeout)
+		require.Less(t, time.Since(startTime), ingest.BlockCheckTimeout)
 
 		abandonLock()
-		time.Sleep(2 * blockRefreshBackoff)
+		time.Sleep(2 * ingest.BlockRefreshBackoff)
 		require.False(t, ingestPage("https://c.com/").BlocksUnchecked)
 	})
 }

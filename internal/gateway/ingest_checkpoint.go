@@ -39,7 +39,7 @@ func (s *service) ingestWithCheckpoint(ctx context.Context, incoming *request, m
 		return nil, err
 	}
 	// The client sends no record again unless the response shows that a block may apply to it.
-	isBlockListOutdated := createsCheckpoint && mayHaveBlocks && !s.refreshBlockList(ctx)
+	isBlockListOutdated := createsCheckpoint && mayHaveBlocks && !s.ingest.RefreshBlockList(ctx)
 	timeline := s.cluster.GetTimeline()
 	response, err := ingestBody(ctx, incoming)
 	if err != nil || !createsCheckpoint || response.Committed == 0 {

@@ -18,6 +18,7 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/gateway/ingest"
 )
 
 func TestSlowUploadGetsItsRejectionAtTimeout(t *testing.T) {
@@ -55,6 +56,6 @@ func TestSlowUploadGetsItsRejectionAtTimeout(t *testing.T) {
 		var result api.IngestResponse
 		require.NoError(t, json.NewDecoder(response.Body).Decode(&result))
 		require.Len(t, result.Rejections, 1)
-		require.Less(t, time.Since(startTime), rejectedStreamTimeout+20*time.Second)
+		require.Less(t, time.Since(startTime), ingest.RejectedStreamTimeout+20*time.Second)
 	})
 }

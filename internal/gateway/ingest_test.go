@@ -114,7 +114,7 @@ func (g *testGateway) writeAndWaitForCommit(body io.Writer, content []byte) {
 
 func TestIngestPastRequestLimitIsRefusedBeforeParsing(t *testing.T) {
 	limits := defaultIngestLimits
-	limits.maxParsingRequests = 1
+	limits.MaxParsingRequests = 1
 	gateway := startGateway(t, clustertest.Start(t, clustertest.Options{}), limits)
 	body, finish := gateway.startStream()
 	gateway.writeAndWaitForCommit(body, []byte(formatLine("http://a.com/", 1, linkToTarget)))
@@ -140,7 +140,7 @@ func TestIngestPastRequestLimitIsRefusedBeforeParsing(t *testing.T) {
 
 func TestLargeRecordRequestsHaveTheirOwnLimit(t *testing.T) {
 	limits := defaultIngestLimits
-	limits.maxLargeRecordRequests, limits.largeRecordBytes, limits.largeRecordTimeout = 1, 1000, 50*time.Millisecond
+	limits.MaxLargeRecordRequests, limits.LargeRecordBytes, limits.LargeRecordTimeout = 1, 1000, 50*time.Millisecond
 	gateway := startGateway(t, clustertest.Start(t, clustertest.Options{}), limits)
 	body, finish := gateway.startStream()
 	gateway.writeAndWaitForCommit(body, []byte(formatLine("http://a.com/"+strings.Repeat("a", 1000), 1, linkToTarget)))
@@ -160,7 +160,8 @@ func TestLargeRecordRequestsHaveTheirOwnLimit(t *testing.T) {
 func TestExactlyTheLargeRecordsOfEachFormatNeedSlot(t *testing.T) {
 	const largeRecordBytes = 1000
 	limits := defaultIngestLimits
-	limits.maxLargeRecordRequests, limits.largeRecordBytes, limits.largeRecordTimeout = 0, largeRecordBytes, time.Millisecond
+	limits.MaxLargeRecordRequests, limits.LargeRecordBytes = 0, largeRecordBytes
+	limits.LargeRecordTimeout = time.Millisecond
 	gateway := startGateway(t, clustertest.Start(t, clustertest.Options{}), limits)
 	formatRecord := func(byteCount int) string { return `{"a":"` + strings.Repeat("a", byteCount-len(`{"a":""}`)) + "\"}\n" }
 	formatIndented := func(lineCount int) string {
@@ -227,7 +228,7 @@ func TestShuffledReplaysThroughOverloadedGatewaysGiveExactViews(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{})
 	startWorker(t, cluster)
 	limits := defaultIngestLimits
-	limits.maxParsingRequests, limits.AdmissionBytes, limits.MaxQueuedBytes = 2, 10_000, 30_000
+	limits.MaxParsingRequests, limits.AdmissionBytes, limits.MaxQueuedBytes = 2, 10_000, 30_000
 	gateways := []*testGateway{startGateway(t, cluster, limits), startGateway(t, cluster, limits)}
 	const pageCount, versionCount = 60, 5
 	var lines []string

@@ -10,6 +10,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/gateway/ingest"
 	"github.com/cutwater/cutwater/linkindex"
 )
 
@@ -40,10 +41,12 @@ func convertLoadError(err error) error {
 // waitForMemory is reserveMemory for a request that waits instead of failing.
 func (s *service) waitForMemory(ctx context.Context, byteCount int64) (release func(), _ error) {
 	byteCount = min(byteCount, s.limits.maxReservedBytes)
-	waitContext, cancel := context.WithTimeout(ctx, bulkWaitTimeout)
+	waitContext, cancel := context.WithTimeout(ctx, ingest.BulkWaitTimeout)
 	defer cancel()
 	if s.readMemory.total.Acquire(waitContext, byteCount) != nil {
-		return nil, newError(api.CodeOverloaded, "gateway could not reserve %d bytes of its --memory within %s: earlier requests are not committed yet", byteCount, bulkWaitTimeout)
+		return nil, newError(api.CodeOverloaded,
+			"gateway could not reserve %d bytes of its --memory within %s: earlier requests are not committed yet",
+			byteCount, ingest.BulkWaitTimeout)
 	}
 	return func() { s.readMemory.total.Release(byteCount) }, nil
 }
@@ -78,7 +81,7 @@ func (s *service) handleAdvanceLoad(ctx context.Context, incoming *request) (any
 
 func (s *service) handleLoadPages(ctx context.Context, incoming *request) (any, error) {
 	// The versions, their write buffer and its encoding each take about half of the lines.
-	memoryBytes := int64(3 * maxPageBatchBytes)
+	memoryBytes := int64(3 * ingest.MaxPageBatchBytes)
 	if incoming.ContentLength >= 0 {
 		memoryBytes = min(memoryBytes, 2*incoming.ContentLength)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cutwater/cutwater/crawl/urlnorm"
 	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/gateway/ingest"
 )
 
 const (
@@ -41,7 +42,7 @@ func (s *service) decodeLookupBody(ctx context.Context, incoming *request) (body
 	}
 	reader := newBodyReader(incoming)
 	defer reader.Close()
-	defer closeOnCancel(ctx, reader)()
+	defer ingest.CloseOnCancel(ctx, reader)()
 	content, err := s.readLookupBody(incoming, http.MaxBytesReader(incoming.writer, reader, maxLookupBodyBytes))
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return body, newInvalidRequestError("body exceeds the limit of %d bytes", maxLookupBodyBytes)

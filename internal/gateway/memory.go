@@ -8,6 +8,7 @@ import (
 
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/gateway/ingest"
 	"github.com/cutwater/cutwater/internal/network/routing"
 	"github.com/cutwater/cutwater/internal/process/memory"
 	"github.com/cutwater/cutwater/linkindex"
@@ -26,6 +27,15 @@ const (
 	// maxHeadroomBytes covers a batch of a change feed and several large queries.
 	maxHeadroomBytes = 24 << 20
 )
+
+// ingestLimits divides the memory of a gateway.
+type ingestLimits struct {
+	ingest.Limits
+	// maxReservedBytes is what ingest leaves to the requests that call reserveMemory.
+	maxReservedBytes int64
+}
+
+var defaultIngestLimits = ingestLimits{Limits: ingest.DefaultLimits, maxReservedBytes: 1 << 30}
 
 // estimatePageMemory assumes the longest links, as they are received in both versions of
 // the page, decoded, and encoded in a buffer that is then copied.
@@ -70,7 +80,10 @@ func (s *service) newExportPageReserver() linkindex.PageReserver {
 
 // scaleTo returns the limits, which suit memory.DefaultBudget, for another budget.
 func (l ingestLimits) scaleTo(budget memory.Budget) ingestLimits {
-	for _, limit := range []*int64{&l.maxParsingRequests, &l.maxLargeRecordRequests, &l.AdmissionBytes, &l.MaxQueuedBytes, &l.MaxBlockedBytes, &l.maxReservedBytes} {
+	for _, limit := range []*int64{
+		&l.MaxParsingRequests, &l.MaxLargeRecordRequests,
+		&l.AdmissionBytes, &l.MaxQueuedBytes, &l.MaxBlockedBytes, &l.maxReservedBytes,
+	} {
 		*limit = budget.Scale(*limit)
 	}
 	return l

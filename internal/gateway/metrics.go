@@ -48,7 +48,7 @@ func (s *service) readIngestMetrics(scrape monitor.Scrape) {
 	scrape.AddCounter("gateway_dropped_links_total", "Links dropped from ingested pages.", float64(status.DroppedLinks))
 	scrape.AddCounter("gateway_ingest_transactions_total", "Committed batches of pages.", float64(status.Transactions))
 	scrape.AddGauge("gateway_ingest_queue_bytes", "Accepted changes that are not committed.", float64(status.QueuedBytes))
-	admission := s.liveBatcher.GetAdmissionStatus()
+	admission := s.ingest.GetAdmissionStatus()
 	scrape.AddGauge("gateway_admission_limit_bytes_per_second",
 		"Admitted rate; infinite without overload.", admission.BytesPerSecond)
 	scrape.AddGauge("gateway_admission_hot_shards", "Shards with their own limit.", float64(admission.HotShardCount))

@@ -119,14 +119,20 @@ func (a *admission) recordReport(shardID uint64, report *pb.QueueReport, commitL
 	a.controller.RecordReport(shardID, report, commitLatency, time.Now())
 }
 
-// GetAdmissionStatus returns the limits that apply to the batcher's requests.
-func (b *Batcher) GetAdmissionStatus() drainrate.Status {
-	b.admission.mutex.Lock()
-	defer b.admission.mutex.Unlock()
-	return b.admission.controller.GetStatus(time.Now())
+// GetAdmissionStatus returns the limits that apply to live requests.
+func (h *Handler) GetAdmissionStatus() drainrate.Status {
+	a := h.liveBatcher.admission
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.controller.GetStatus(time.Now())
 }
 
 func newOverloadError(format string, arguments ...any) *api.Error {
 	message := fmt.Sprintf(format, arguments...)
 	return &api.Error{StatusCode: api.GetStatusCode(api.CodeOverloaded), Code: api.CodeOverloaded, Message: message}
+}
+
+func newInvalidRequestError(format string, arguments ...any) error {
+	const code = api.CodeInvalidRequest
+	return &api.Error{StatusCode: api.GetStatusCode(code), Code: code, Message: fmt.Sprintf(format, arguments...)}
 }

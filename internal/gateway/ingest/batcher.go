@@ -25,24 +25,6 @@ import (
 // retryDelay separates the attempts of a page that a store has refused.
 const retryDelay = 100 * time.Millisecond
 
-// Limits bounds a Batcher. Sizes are of encoded pages.
-type Limits struct {
-	// AdmissionBytes is the size of the uncommitted pages above which CheckAdmission fails.
-	AdmissionBytes int64
-	// MaxQueuedBytes is the size at which SubmitPage blocks.
-	MaxQueuedBytes int64
-	// MaxRequestBytes is one submission's share, so that a stream cannot fill the queue.
-	MaxRequestBytes int64
-	// MaxBlockedBytes separately bounds the pages whose shards have not answered within
-	// blockedPageAge. If it is zero, they keep their share of the queue.
-	MaxBlockedBytes int64
-	// WriteTimeout bounds a page's wait for its shard. A large page has longer, as has one
-	// behind a backlog that drains slowly.
-	WriteTimeout time.Duration
-	// RetryTimeout bounds the retries of a refused page, from its first attempt.
-	RetryTimeout time.Duration
-}
-
 // Config has the dependencies of a Batcher.
 type Config struct {
 	Limits

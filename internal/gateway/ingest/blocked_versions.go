@@ -1,4 +1,4 @@
-package gateway
+package ingest
 
 import (
 	"context"
@@ -10,22 +10,23 @@ import (
 const (
 	// maxBlockedVersionBytes is the size at which the versions that a request holds are checked.
 	maxBlockedVersionBytes = 256 << 10
-	// blockCheckTimeout bounds the delay that an unavailable block list adds to a request.
-	blockCheckTimeout = 2 * time.Second
-	// blockRefreshBackoff is how long refreshBlockList sends no request after a failure.
-	blockRefreshBackoff = 10 * time.Second
+	// BlockCheckTimeout bounds the delay that an unavailable block list adds to a request.
+	BlockCheckTimeout = 2 * time.Second
+	// BlockRefreshBackoff is how long RefreshBlockList sends no request after a failure.
+	BlockRefreshBackoff = 10 * time.Second
 )
 
-// refreshBlockList reports whether the cached list has every block that began before the call.
-func (s *service) refreshBlockList(ctx context.Context) bool {
-	if failureTime := s.blockRefreshFailureTime.Load(); failureTime != nil && time.Since(*failureTime) < blockRefreshBackoff {
+// RefreshBlockList reports whether the cached list has every block that began before the call.
+func (h *Handler) RefreshBlockList(ctx context.Context) bool {
+	failureTime := h.blockRefreshFailureTime.Load()
+	if failureTime != nil && time.Since(*failureTime) < BlockRefreshBackoff {
 		return false
 	}
-	readContext, cancel := context.WithTimeout(ctx, blockCheckTimeout)
+	readContext, cancel := context.WithTimeout(ctx, BlockCheckTimeout)
 	defer cancel()
-	_, err := s.index.ReadBlockFilter(readContext)
+	_, err := h.index.ReadBlockFilter(readContext)
 	if err != nil && ctx.Err() == nil {
-		s.blockRefreshFailureTime.Store(new(time.Now()))
+		h.blockRefreshFailureTime.Store(new(time.Now()))
 	}
 	return err == nil
 }
@@ -68,7 +69,7 @@ func (b *blockedVersions) flushVersions(ctx context.Context) error {
 	if len(b.versions) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, blockCheckTimeout)
+	ctx, cancel := context.WithTimeout(ctx, BlockCheckTimeout)
 	defer cancel()
 	isBlocked, err := b.index.ReadBlockFilter(ctx)
 	versions := b.versions

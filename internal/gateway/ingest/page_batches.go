@@ -1,4 +1,4 @@
-package gateway
+package ingest
 
 import (
 	"context"
@@ -9,8 +9,8 @@ import (
 	"github.com/cutwater/cutwater/linkindex"
 )
 
-// maxPageBatchBytes bounds the versions that a request holds, whatever the size of its body.
-const maxPageBatchBytes = 4 << 20
+// MaxPageBatchBytes bounds the versions that a request holds, whatever the size of its body.
+const MaxPageBatchBytes = 4 << 20
 
 // pageBatcher is a pageSink for pages that take no part in the rounds of live ingest.
 type pageBatcher struct {
@@ -21,25 +21,28 @@ type pageBatcher struct {
 	handledCount   int64
 }
 
-// readPageBatches parses a body as /v1/ingest does, and passes its versions to handleBatch.
-func (s *service) readPageBatches(ctx context.Context, incoming *request, handleBatch func(context.Context, []linkindex.Version) error) (*api.IngestResponse, error) {
-	if err := s.ingestSlots.Acquire(ctx, 1); err != nil {
+// ReadPageBatches parses a body as /v1/ingest does, and passes its versions to handleBatch.
+func (h *Handler) ReadPageBatches(
+	ctx context.Context, request Request, handleBatch func(context.Context, []linkindex.Version) error,
+) (*api.IngestResponse, error) {
+	if err := h.ingestSlots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	batcher := &pageBatcher{handleBatch: handleBatch, expansionSlots: s.batchExpansionSlots}
-	response, err := s.submitRecords(ctx, incoming, batcher)
+	batcher := &pageBatcher{handleBatch: handleBatch, expansionSlots: h.batchExpansionSlots}
+	response, err := h.submitRecords(ctx, request, batcher)
 	if err == nil {
 		err = batcher.flushVersions(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
-	response.Committed, response.IndexID = batcher.handledCount, s.index.GetCreationTimestamp()
+	response.Committed, response.IndexID = batcher.handledCount, h.index.GetCreationTimestamp()
 	return response, nil
 }
 
 func (b *pageBatcher) SubmitPage(ctx context.Context, version linkindex.Version) error {
-	if b.versions, b.byteCount = append(b.versions, version), b.byteCount+version.CountBytes(); b.byteCount < maxPageBatchBytes {
+	b.versions, b.byteCount = append(b.versions, version), b.byteCount+version.CountBytes()
+	if b.byteCount < MaxPageBatchBytes {
 		return nil
 	}
 	return b.flushVersions(ctx)

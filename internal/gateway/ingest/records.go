@@ -1,4 +1,4 @@
-package gateway
+package ingest
 
 import (
 	"bufio"
@@ -24,13 +24,13 @@ const maxSequentialBodyBytes = 4 << 20
 // limit has admitted them. It covers about 3,000 links.
 const maxUnreservedLinkBytes = 256 << 10
 
-// rejectedStreamTimeout bounds how long the rejected rest of a body without Content-Length is
+// RejectedStreamTimeout bounds how long the rejected rest of a body without Content-Length is
 // read. Such a body may never end, and its client must learn that it is no longer ingested.
-const rejectedStreamTimeout = time.Minute
+const RejectedStreamTimeout = time.Minute
 
-// canDiscardMore reports whether to continue reading a body that has been discarded since startTime.
-func canDiscardMore(contentLength int64, startTime time.Time) bool {
-	return contentLength > 0 || time.Since(startTime) < rejectedStreamTimeout
+// CanDiscardMore reports whether to continue reading a body that has been discarded since startTime.
+func CanDiscardMore(contentLength int64, startTime time.Time) bool {
+	return contentLength > 0 || time.Since(startTime) < RejectedStreamTimeout
 }
 
 // sequentialParser parses lines in its read buffer. input.ReadRecords copies each
@@ -46,22 +46,16 @@ var sequentialParserPool = sync.Pool{New: func() any { return &sequentialParser{
 // the cores to queries, which under overload would wait in Go's run queue behind all ingest requests.
 func newParserSlots() chan struct{} { return make(chan struct{}, (singlecore.GetCoreCount()+1)/2) }
 
-func parseInputOverrides(incoming *request) (overrides input.Overrides, err error) {
-	if overrides.AssumesGET, err = incoming.getBool("assume_get"); err == nil {
-		overrides.IgnoresDigests, err = incoming.getBool("ignore_digests")
-	}
-	return overrides, err
-}
-
 // readRecords is revisit.ReadStream for a request body, except that handle must not
 // keep a record's Change, and gets a line past maxUnreservedLinkBytes unparsed. Closing
 // body must interrupt a read.
-func (s *service) readRecords(ctx context.Context, body io.ReadCloser, contentLength int64, overrides input.Overrides, handle func(input.Record) error) error {
-	reserveRecord, releaseSlot := s.newLargeRecordSlot(ctx)
+func (h *Handler) readRecords(ctx context.Context, request Request, handle func(input.Record) error) error {
+	body, contentLength := request.Body, request.ContentLength
+	reserveRecord, releaseSlot := h.newLargeRecordSlot(ctx)
 	defer releaseSlot()
 	var reader io.Reader = body
 	if contentLength > 0 && contentLength <= maxSequentialBodyBytes {
-		defer closeOnCancel(ctx, body)()
+		defer CloseOnCancel(ctx, body)()
 		head := make([]byte, 1)
 		if _, err := io.ReadFull(reader, head); err != nil {
 			return err
@@ -69,16 +63,16 @@ func (s *service) readRecords(ctx context.Context, body io.ReadCloser, contentLe
 		if reader = io.MultiReader(bytes.NewReader(head), reader); head[0] == '{' {
 			sequential, _ := sequentialParserPool.Get().(*sequentialParser)
 			defer sequentialParserPool.Put(sequential)
-			return sequential.readLines(reader, s.parserSlots, reserveRecord, handle)
+			return sequential.readLines(reader, h.parserSlots, reserveRecord, handle)
 		}
 	}
-	budget := input.NewBudget(s.limits.parseParallelism)
+	budget := input.NewBudget(h.limits.ParseParallelism)
 	budget.MaxLinkBytes, budget.ReserveRecord = maxUnreservedLinkBytes, reserveRecord
-	err := revisit.ReadStream(ctx, reader, budget, overrides, handle)
+	err := revisit.ReadStream(ctx, reader, budget, request.Overrides, handle)
 	if err != nil {
 		return err
 	}
-	defer closeOnCancel(ctx, body)()
+	defer CloseOnCancel(ctx, body)()
 	return discardRejectedRest(reader, contentLength)
 }
 
@@ -86,7 +80,7 @@ func (s *service) readRecords(ctx context.Context, body io.ReadCloser, contentLe
 // sending it would see a reset connection instead of the response.
 func discardRejectedRest(reader io.Reader, contentLength int64) error {
 	buffer := make([]byte, 32<<10)
-	for startTime := time.Now(); canDiscardMore(contentLength, startTime); {
+	for startTime := time.Now(); CanDiscardMore(contentLength, startTime); {
 		if _, err := reader.Read(buffer); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
@@ -96,9 +90,9 @@ func discardRejectedRest(reader io.Reader, contentLength int64) error {
 	return nil
 }
 
-// closeOnCancel closes body if ctx ends before stop is called. stop waits for that
+// CloseOnCancel closes body if ctx ends before stop is called. stop waits for that
 // call, because the connection serves another request once the handler returns.
-func closeOnCancel(ctx context.Context, body io.Closer) (stop func()) {
+func CloseOnCancel(ctx context.Context, body io.Closer) (stop func()) {
 	closed := make(chan struct{})
 	unregister := context.AfterFunc(ctx, func() {
 		defer close(closed)

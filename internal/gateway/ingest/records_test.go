@@ -1,4 +1,4 @@
-package gateway
+package ingest
 
 import (
 	"context"
@@ -14,8 +14,8 @@ import (
 	"github.com/cutwater/cutwater/crawl/jsonl"
 )
 
-func newParsingService() *service {
-	return &service{limits: defaultIngestLimits, parserSlots: newParserSlots()}
+func newParsingHandler() *Handler {
+	return &Handler{limits: DefaultLimits, parserSlots: newParserSlots()}
 }
 
 func TestSequentialAndParallelParsingYieldTheSameRecords(t *testing.T) {
@@ -27,8 +27,8 @@ func TestSequentialAndParallelParsingYieldTheSameRecords(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		content := strings.Join(rapid.SliceOfN(anyLine, 2, 6).Draw(t, "lines"), "\n")
 		listRecords := func(contentLength int) (records []string) {
-			body := io.NopCloser(strings.NewReader(content))
-			require.NoError(t, newParsingService().readRecords(t.Context(), body, int64(contentLength), input.Overrides{}, func(record input.Record) error {
+			request := Request{Body: io.NopCloser(strings.NewReader(content)), ContentLength: int64(contentLength)}
+			require.NoError(t, newParsingHandler().readRecords(t.Context(), request, func(record input.Record) error {
 				description := fmt.Append(nil, record.Position, record.Err, record.LinkStats)
 				if record.Change != nil {
 					description = jsonl.AppendLine(description, record.Change)
@@ -46,7 +46,7 @@ func TestCancellationInterruptsSequentialParsing(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	body, writer := io.Pipe()
 	go func() { _, _ = io.WriteString(writer, "{}\n") }()
-	err := newParsingService().readRecords(ctx, body, 100, input.Overrides{}, func(input.Record) error {
+	err := newParsingHandler().readRecords(ctx, Request{Body: body, ContentLength: 100}, func(input.Record) error {
 		cancel()
 		return nil
 	})
