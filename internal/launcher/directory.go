@@ -16,6 +16,7 @@ import (
 	"github.com/cutwater/cutwater/internal/base/fileio"
 	"github.com/cutwater/cutwater/internal/network/rpc"
 	storednode "github.com/cutwater/cutwater/internal/node"
+	"github.com/cutwater/cutwater/internal/storage/diskspace"
 )
 
 // Entries of the data directory, beside one directory per coordinator and store.
@@ -91,7 +92,9 @@ func openDataDirectory(ctx context.Context, path string) (*dataDirectory, error)
 		return nil, err
 	}
 	directory := &dataDirectory{path: path, launcherLock: launcherLock}
-	err = errors.Join(os.WriteFile(launcherLockPath, []byte(strconv.Itoa(os.Getpid())+"\n"), 0o644), directory.removeManifest())
+	err = errors.Join(directory.removeManifest(), directory.retryWithHeadroom(func() error {
+		return os.WriteFile(launcherLockPath, []byte(strconv.Itoa(os.Getpid())+"\n"), 0o644)
+	}))
 	if err == nil {
 		directory.nodeLock, err = lockFile(ctx, filepath.Join(path, nodeLockFileName), nodeExitTimeout)
 	}
@@ -166,7 +169,14 @@ func (d *dataDirectory) writeJSON(name string, value any) error {
 	if err != nil {
 		return err
 	}
-	return fileio.ReplaceFile(filepath.Join(d.path, name), append(content, '\n'))
+	content = append(content, '\n')
+	return d.retryWithHeadroom(func() error { return fileio.ReplaceFile(filepath.Join(d.path, name), content) })
+}
+
+// retryWithHeadroom lets write succeed on a full disk. It uses the first store, whose headroom is the largest
+// that every layout has.
+func (d *dataDirectory) retryWithHeadroom(write func() error) error {
+	return diskspace.RetryWithHeadroom(filepath.Join(d.path, formatName(RoleStore, 1)), write)
 }
 
 func (d *dataDirectory) removeManifest() error {

@@ -84,7 +84,11 @@ func (c *Cluster) superviseNode(ctx context.Context, supervised *node) {
 // runProcess runs one process of supervised to its exit, and returns the cause of
 // the exit, which is never nil.
 func (c *Cluster) runProcess(ctx context.Context, supervised *node) error {
-	logFile, err := os.OpenFile(supervised.process.LogFile, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o644)
+	var logFile *os.File
+	err := c.directory.retryWithHeadroom(func() (err error) {
+		logFile, err = os.OpenFile(supervised.process.LogFile, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o644)
+		return err
+	})
 	if err != nil {
 		c.abortStart(err)
 		return err

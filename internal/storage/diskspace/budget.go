@@ -112,10 +112,17 @@ func NewBudget(fs vfs.FS, directory string, baseHeadroomBytes int64, logger *slo
 	return newBudget(fs, directory, baseHeadroomBytes, logger, countFreeInodes)
 }
 
+func newUnmeasuredBudget(fs vfs.FS, directory string, logger *slog.Logger, countFreeInodes inodeCounter) *Budget {
+	return &Budget{
+		fs: fs, directory: directory, logger: logger, countFreeInodes: countFreeInodes, closed: make(chan struct{}),
+		inodes:  spareInodes{fs: fs, directory: fs.PathJoin(directory, spareInodeDirectoryName)},
+		ballast: ballast{fs: fs, path: fs.PathJoin(directory, ballastFileName), logger: logger},
+	}
+}
+
 func newBudget(fs vfs.FS, directory string, baseHeadroomBytes int64, logger *slog.Logger, countFreeInodes inodeCounter) *Budget {
-	b := &Budget{fs: fs, directory: directory, baseHeadroomBytes: baseHeadroomBytes, logger: logger, countFreeInodes: countFreeInodes, closed: make(chan struct{})}
-	b.inodes = spareInodes{fs: fs, directory: fs.PathJoin(directory, spareInodeDirectoryName)}
-	b.ballast = ballast{fs: fs, path: fs.PathJoin(directory, ballastFileName), logger: logger}
+	b := newUnmeasuredBudget(fs, directory, logger, countFreeInodes)
+	b.baseHeadroomBytes = baseHeadroomBytes
 	if baseHeadroomBytes == StoreHeadroomBytes {
 		// Only the size of the ballast records what the store's previous run has reserved for the backlog.
 		b.measureFiles()

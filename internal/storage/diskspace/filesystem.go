@@ -2,6 +2,7 @@ package diskspace
 
 import (
 	"errors"
+	"log/slog"
 	"os"
 	"syscall"
 
@@ -17,6 +18,16 @@ const minReleaseBytes = 16 << 10
 //
 // A failed sync is never repeated: the kernel may have dropped the pages.
 func (b *Budget) GetFS() vfs.FS { return waitingFS{b.fs, b} }
+
+// RetryWithHeadroom repeats write, a small one of another process, with space and inodes from the headroom of the
+// node in directory, until that is used up. The node may be running, since it measures its headroom at every poll.
+func RetryWithHeadroom(directory string, write func() error) error {
+	b := newUnmeasuredBudget(vfs.Default, directory, slog.New(slog.DiscardHandler), countFreeInodes)
+	b.ballast.measureAllocation()
+	b.inodes.countFiles()
+	close(b.closed)
+	return b.retryWhileFull(0, write)
+}
 
 func isOutOfSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
