@@ -73,7 +73,7 @@ func (c *coordinator) pollUnresponsiveStores(l *leader) {
 			group := l.term.State.DescribeGroup()
 			request := &pb.Request{Body: &pb.Request_Describe{Describe: &pb.DescribeRequest{CoordinatorGroup: group}}}
 			response, _ := l.term.Router.CallStore(ctx, stores[index].NodeId, request)
-			if description := response.GetDescription(); description.GetClusterId() == group.ClusterId {
+			if description := response.GetDescription(); description != nil && description.ClusterId == group.ClusterId {
 				_ = c.checkStoreMemory(l, description) // Its error is for the sender of a heartbeat.
 			}
 		})
