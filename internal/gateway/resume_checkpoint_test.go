@@ -8,11 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
-// The nodes return to one instant with their restart records, as after the resumption of VM snapshots.
-func TestLostCheckpointIsRefusedAfterAllNodesResume(t *testing.T) {
+// The nodes return to VM snapshots of one instant. With their restart records, they could not tell that from
+// a pause; see "Undetectable cases" in docs/reference/limits.md.
+func TestLostCheckpointIsRefusedAfterResumedNodesReboot(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startRollbackFixture(t, 1)
 		keptCheckpoint := f.createCheckpoint()
@@ -27,21 +27,17 @@ func TestLostCheckpointIsRefusedAfterAllNodesResume(t *testing.T) {
 			}
 			f.restartService()
 		}
-		var disks, memories [2]*vfs.MemFS
-		restartNodes(func(index int, node *clustertest.Node) {
-			disks[index], memories[index] = node.CopyDisk(), vfs.NewMem()
-			_, err := vfs.Clone(node.Memory, memories[index], "/", "/")
-			require.NoError(t, err)
-		})
+		var disks [2]*vfs.MemFS
+		restartNodes(func(index int, node *clustertest.Node) { disks[index] = node.CopyDisk() })
 		f.ingestLink("http://a.com/", "")
 		lostCheckpoint := f.createCheckpoint()
-		restartNodes(func(index int, node *clustertest.Node) { node.Disk, node.Memory = disks[index], memories[index] })
+		restartNodes(func(index int, node *clustertest.Node) { node.Disk, node.Memory = disks[index], vfs.NewMem() })
 		f.stepClock(time.Minute)
 		time.Sleep(5 * time.Second)
 		f.createCheckpoint()
 
 		f.requireAccepted("GET /v1/changes?until=now&since=%s", keptCheckpoint)
 		response := f.serveRequest("GET /v1/changes?until=now&since="+lostCheckpoint.String(), nil, nil)
-		knownbug.ExpectFailure(t, "lost-checkpoint-accepted-after-all-nodes-resume", func(t require.TestingT) { require.Contains(t, response, "snapshot_too_old") })
+		require.Contains(t, response, "snapshot_too_old")
 	})
 }

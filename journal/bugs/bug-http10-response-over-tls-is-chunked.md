@@ -12,7 +12,7 @@
 
 **Cost:** `curl --http1.0`, and an nginx that clears `Connection` without `proxy_http_version 1.1`, can no longer stream over TLS.
 
-**Still open:** a client that sends that header and cannot decode chunks, in `TestHTTP10ResponseOverTLSHasOnlyItsContent`. Its request has the bytes of nginx's, so both get one response. Each alternative is worse; none was built:
+**What remains is [a limit](../../docs/reference/limits.md#undetectable-cases):** a client that sends that header and cannot decode chunks, in `TestHTTP10ResponseOverTLSBeginsWithChunkLength`. Its request has the bytes of nginx's, so both get one response. Each alternative is worse; none was built:
 
 | Response | Result |
 |---|---|

@@ -6,7 +6,7 @@
 
 **Cause:** `getFeedPosition` converts T to a timestamp by a shift. After the step, timestamps stay at the instant of the step until the clock has caught up.
 
-**Status:** open, as `since-time-omits-commits-after-clock-step`. Advancing by the monotonic clock would cover a step within a term, but would keep timestamps ahead for good after a fast clock is corrected. It would not cover a leader whose clock is behind from the start. Checkpoints are not affected.
+**Status:** [a limit](../../docs/reference/limits.md#undetectable-cases), by the proof below. Advancing by the monotonic clock would cover a step within a term, but would keep timestamps ahead for good after a fast clock is corrected. It would not cover a leader whose clock is behind from the start. Checkpoints are not affected.
 
 **Failed attempt:** the leader stored the periods in which timestamps lagged the median of the nodes' clocks, and a time in one mapped to an earlier token. That [changed the tokens of past times](bug-views-feed-time-maps-to-changing-token.md), and [missed a step of most nodes](bug-views-since-time-omits-changes-after-shared-clock-step.md), so it was undone.
 
@@ -14,4 +14,4 @@
 
 **A refusal after a detected step** was not built. The leader sees a backward step, but not whether it made the clock wrong or corrected it. In the first case all later times are affected until a forward step, and in the second that step never comes, so `since_time` would stay refused on a healthy cluster.
 
-**Test:** `TestFeedSinceTimeHasLaterPageAfterBackwardClockStep`, whose first half is the control.
+**Test:** `TestFeedSinceTimeLessClockErrorHasLaterPage` checks the action that the manual gives.

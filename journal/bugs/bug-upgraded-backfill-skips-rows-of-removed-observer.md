@@ -17,4 +17,4 @@ The histories with and without the removal leave the same column and the same ac
 
 **Test.** `TestAddingBackfillAfterUpgradeRunsRowOfRemovedObserver`.
 
-**Still open.** If `AssumesNameNotReused` is set although the name was reused, the row gets no run and no error: `backfill-skips-rows-of-reused-name`, shown by `TestBackfillWithFalseAssumptionOfUnusedNameRunsRowOrFails`. By the argument above no check can refute the statement, so only removing the option would prevent it. v0.4.0 has released it, and a program that sets it truthfully must keep working, with no repeated run. That program and one that sets it wrongly present the same stored state and the same call, so no fix exists.
+**What remains is [a limit](../../docs/reference/limits.md#undetectable-cases).** If `AssumesNameNotReused` is set although the name was reused, the row gets no run and no error. `TestNewRegistrationRunsRowThatFalseAssumptionOfUnusedNameSkipped` checks the remedy. By the argument above no check can refute the statement, so only removing the option would prevent it. v0.4.0 has released it, and a program that sets it truthfully must keep working, with no repeated run. That program and one that sets it wrongly present the same stored state and the same call, so no fix exists.

@@ -6,4 +6,4 @@
 
 **Cause:** the attempted fix compared only the nodes' wall clocks with each other.
 
-**Status:** open, as part of [`since-time-omits-commits-after-clock-step`](bug-record-since-time-omits-later-commits.md), whose test shows it.
+**Status:** part of [the limit of `since_time`](bug-record-since-time-omits-later-commits.md).

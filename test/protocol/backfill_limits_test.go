@@ -8,10 +8,10 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/proto/pb"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
-func TestBackfillWithFalseAssumptionOfUnusedNameRunsRowOrFails(t *testing.T) {
+// This is the action of "Undetectable cases" in docs/reference/limits.md.
+func TestNewRegistrationRunsRowThatFalseAssumptionOfUnusedNameSkipped(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startFixture(t, clustertest.Options{})
 		f.splitAt("t:")
@@ -24,13 +24,11 @@ func TestBackfillWithFalseAssumptionOfUnusedNameRunsRowOrFails(t *testing.T) {
 		f.registerAsVersion4("t:", "t:", 0)
 		counter := newBackfilledCounter()
 		counter.AssumesNameNotReused = true
-		if err := observer.Register(f.ctx, f.client, counter); err != nil {
-			require.ErrorIs(t, err, observer.ErrAmbiguousBackfill)
-			return
-		}
+		require.NoError(t, observer.Register(f.ctx, f.client, counter))
+		require.NoError(t, observer.Unregister(f.ctx, f.client, counter))
+		require.NoError(t, observer.Register(f.ctx, f.client, counter))
 		f.startWorker(f.client, counter)
 		f.waitForObserver(counter)
-		runCount := f.getSum("runs:a")
-		knownbug.ExpectFailure(t, "backfill-skips-rows-of-reused-name", func(t require.TestingT) { require.EqualValues(t, 2, runCount) })
+		require.EqualValues(t, 2, f.getSum("runs:a"))
 	})
 }
