@@ -52,6 +52,9 @@ func (s *store) resolveDamageAtOpen() {
 		var lastFailure error
 		for _, file := range pending {
 			err := s.engine.ResolveDamage(file)
+			if _, isUnproven := errors.AsType[unprovenCopiesError](err); isUnproven && s.replaceDamagedReplicas(file) {
+				err = s.engine.ResolveDamage(file)
+			}
 			if err == nil {
 				err = s.replicas.ResumeReplicas(file.Number)
 			}
@@ -72,6 +75,12 @@ func (s *store) resolveDamageAtOpen() {
 		}
 		pending = remaining
 	}
+}
+
+// replaceDamagedReplicas tries twice, since a peer whose checkpoint is too old stores a new one when it is asked.
+func (s *store) replaceDamagedReplicas(file *storage.DamagedFile) bool {
+	return s.replicas.ReplaceDamagedReplicas(file) ||
+		(rpc.Sleep(s.ctx, time.Second) == nil && s.replicas.ReplaceDamagedReplicas(file))
 }
 
 // discardDamagedReplicas is storage.Config.DiscardReplicas.

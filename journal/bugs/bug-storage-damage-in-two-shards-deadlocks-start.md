@@ -27,6 +27,6 @@
 
 **Cost:** two optional fields of `DescribeRequest` and `StoreDescription`. v0.4.0 ignores them, and never gets a partial list. No stored format changes. A store with a quarantined replica is not ready. `recover-shards` and a rebuild refuse it, as they did when it had exited.
 
-**Limits:** the store still exits after a failed check if it found the damage while running, or if it has no other replica with peers. A frozen replica quarantines its merge target, so [damage in both shards of one merge](bug-damage-in-both-shards-of-merge-stops-them.md), on two stores, still needs `recover-shards`.
+**Limits:** the store still exits after a failed check if it found the damage while running, or if it has no other replica with peers. A frozen replica quarantines its merge target, so [damage in both shards of one merge](bug-damage-in-both-shards-of-merge-stops-them.md), on two stores, needed a later fix.
 
 **Tests:** `TestStoresStartTogetherWithDamageInDifferentShards` and the four in `test/replication/shipping/quarantine_test.go`. Each fails without the fix. They do not isolate the rules for merges, orphans and lost commits. On separate processes, a store with an obsolete damaged file led or followed 11 of its 12 shards while a peer was down. It was ready 2 s after that peer started, and the export was unchanged.

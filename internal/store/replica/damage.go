@@ -12,7 +12,7 @@ import (
 )
 
 // A replica that uses a damaged file without a copy is quarantined: it is stopped, and keeps its checkpoint,
-// its files and its log. The host answers no message for it, and nothing replaces its rows. The store's
+// its files and its log. The host answers no message for it, and no snapshot replaces its rows. The store's
 // other replicas run, since the quorums that must prove their copies may need them.
 //
 // DescribeReplicas omits quarantined replicas, so two stores cannot count each other as copies of one shard.
@@ -56,9 +56,20 @@ func (q *quarantine) hasMergeTarget(r *Replica) bool {
 	return q.hasShard(r.GetState().Freeze.GetLeft().GetId())
 }
 
+// listOverlappingStates returns those of the replicas that have rows of shard, or all if shard is nil.
+func (q *quarantine) listOverlappingStates(shard *pb.ShardDescriptor) []*pb.ShardState {
+	return q.listStates(func(r *quarantinedReplica) bool { return shard == nil || hasCommonRows(r.stored.Shard, shard) })
+}
+
+func (q *quarantine) updateState(stored *pb.ShardState) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.replicas[stored.Shard.Id].stored = stored
+}
+
 // checkRows fails if a quarantined replica has rows of shard, or any rows if shard is nil.
 func (q *quarantine) checkRows(shard *pb.ShardDescriptor) error {
-	states := q.listStates(func(r *quarantinedReplica) bool { return shard == nil || hasCommonRows(r.stored.Shard, shard) })
+	states := q.listOverlappingStates(shard)
 	if len(states) == 0 {
 		return nil
 	}

@@ -89,7 +89,7 @@ func (c *Catalog) openAllRuns(directory *lsm.Directory, repairFile func(*Damaged
 	}
 	c.mutex.Unlock()
 	for _, shardID := range c.ListShards(RecordRuns) {
-		if c.hasDeferredRuns(shardID) {
+		if c.HasDeferredRuns(shardID) {
 			continue
 		}
 		if err := c.openRuns(shardID, lists[shardID], directory); err != nil {
@@ -134,8 +134,8 @@ func openFiles(directory *lsm.Directory, files []table.FileDescriptor, repairFil
 	return opened, damagedFiles, nil
 }
 
-// hasDeferredRuns reports whether the runs of a stored shard await OpenDeferredRuns.
-func (c *Catalog) hasDeferredRuns(shardID uint64) bool {
+// HasDeferredRuns reports whether the runs of a stored shard await OpenDeferredRuns.
+func (c *Catalog) HasDeferredRuns(shardID uint64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	_, isDeferred := c.deferredFiles[shardID]
@@ -155,7 +155,7 @@ func (c *Catalog) retainDeferredFile(directory *lsm.Directory, number uint64, sh
 
 // OpenDeferredRuns opens the runs of a shard whose damaged files are all repaired, unless they are open.
 func (c *Catalog) OpenDeferredRuns(directory *lsm.Directory, shardID uint64) error {
-	if !c.hasDeferredRuns(shardID) {
+	if !c.HasDeferredRuns(shardID) {
 		return nil
 	}
 	var list pb.RunList

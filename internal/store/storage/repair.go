@@ -80,7 +80,7 @@ func (f *DamagedFile) GetDamage() error { return f.damage }
 
 // ResolveDamage repairs file, or else deletes the replicas that are quarantined for it. It may be repeated after a failure.
 func (e *Engine) ResolveDamage(file *DamagedFile) (err error) {
-	if slices.ContainsFunc(file.ShardIDs, e.Catalog.hasDeferredRuns) {
+	if slices.ContainsFunc(file.ShardIDs, e.Catalog.HasDeferredRuns) {
 		if err, file.repairError = file.repairError, nil; err == nil {
 			err = e.repairDeferredFile(file)
 		}

@@ -50,10 +50,39 @@ func TestStoreStartsWithDamagedFileThatItsPeersHaveReplaced(t *testing.T) {
 	}
 }
 
+// isCheckpointRequest matches the request with which a store replaces a damaged replica, instead of deleting it.
+func isCheckpointRequest(m fixture.Message) bool { return m.Request.GetReadCheckpoint() != nil }
+
+func TestDamagedReplicaIsReplacedFromOnePeer(t *testing.T) {
+	runShippingTest(t, func(t *testing.T, f *shippingFixture) {
+		node, peer := f.followers[0], f.followers[1]
+		f.stopWithObsoleteDamagedFiles(node)
+		peer.Stop()
+		node.Start()
+		time.Sleep(4 * settleDuration)
+		f.writeRows(fixture.LeftRow, 2)
+		peer.Start()
+		f.requireRowsOn(node)
+	})
+}
+
+func TestDamagedReplicaIsNotReplacedByOlderOne(t *testing.T) {
+	runShippingTest(t, func(t *testing.T, f *shippingFixture) {
+		node, peer := f.followers[0], f.followers[1]
+		peer.Stop()
+		f.overwriteRows(fixture.LeftRow, 8)
+		fixture.StopNodes([]*clustertest.Node{node, f.leader})
+		f.damageIndexes(node, f.listFilesOfShard(node, fixture.LeftRow))
+		peer.Start()
+		f.requireExitWithFiles(node)
+	})
+}
+
 func TestDamagedReplicaIsKeptWhilePeerIsDown(t *testing.T) {
 	runShippingTest(t, func(t *testing.T, f *shippingFixture) {
 		node, peer := f.followers[0], f.followers[1]
 		f.stopWithObsoleteDamagedFiles(node)
+		f.AddFilter(isCheckpointRequest)
 		peer.Stop()
 		f.requireExitWithFiles(node)
 
@@ -69,6 +98,7 @@ func TestDamagedReplicaIsKeptWhilePeerLacksItsEntries(t *testing.T) {
 		node, peer := f.followers[0], f.followers[1]
 		oldDisk := f.CopyCurrentDisk(peer)
 		f.stopWithObsoleteDamagedFiles(node)
+		f.AddFilter(isCheckpointRequest)
 		reconnect := f.IsolateReplica(fixture.FirstShardID, peer.Name)
 		fixture.RestartWithDisk(peer, oldDisk)
 		f.requireExitWithFiles(node)

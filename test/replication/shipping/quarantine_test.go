@@ -3,15 +3,14 @@ package shipping
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/storage/lsm/table"
 	"github.com/cutwater/cutwater/proto/pb"
-	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -164,6 +163,7 @@ func TestQuarantinedReplicaJoinsNoQuorumUntilItsFilesAreRepaired(t *testing.T) {
 						require.NoError(t, node.Disk.Remove(path))
 					}
 				}
+				f.AddFilter(isCheckpointRequest)
 				resumeFiles := f.AddFilter(isFileRequest)
 				node.Start()
 				time.Sleep(4 * settleDuration)
@@ -190,27 +190,39 @@ func TestQuarantinedReplicaJoinsNoQuorumUntilItsFilesAreRepaired(t *testing.T) {
 	}
 }
 
-// Each shard has two intact replicas, but the frozen one quarantines its intact merge target.
+// The frozen replica quarantines its intact merge target, so the left shard has no quorum that could prove a copy.
 func TestStoresStartWithDamageInBothShardsOfMerge(t *testing.T) {
-	runShippingTest(t, func(t *testing.T, f *shippingFixture) {
-		hideFilesFromRepairs(f.Fixture)
-		f.writeTwoShards()
-		resumeMerge := f.AddFilter(func(m fixture.Message) bool { return m.HasMergeStep(pb.MergeCommand_COMMIT) })
-		request := fixture.NewMerge(f.GetShard(fixture.RightRow))
-		_, err := f.Router.CallRow(f.NewDeadline(time.Second), fixture.EncodeRow(fixture.LeftRow), request)
-		require.Error(t, err)
-		time.Sleep(settleDuration)
-		fixture.StopNodes(f.StoreNodes)
-		resumeMerge()
-		for index, row := range shardRows {
-			f.damageIndexes(f.followers[index], f.listFilesOfShard(f.followers[index], row))
-		}
-		fixture.StartNodes(f.StoreNodes)
-		time.Sleep(6 * settleDuration)
-		if node := f.followers[1]; node.HasExited() {
-			require.ErrorIs(t, node.WaitForExit(), table.ErrCorrupted)
-		}
-		err = f.ReadWithTimeout(fixture.LeftRow, settleDuration)
-		knownbug.ExpectFailure(t, "damage-in-both-shards-of-merge-stops-them", func(t require.TestingT) { require.NoError(t, err) })
-	})
+	for name, dropsMessage := range map[string]func(*shippingFixture, fixture.Message, *atomic.Bool) bool{
+		"only the leader has the commit": func(_ *shippingFixture, m fixture.Message, _ *atomic.Bool) bool {
+			return m.HasMergeStep(pb.MergeCommand_COMMIT)
+		},
+		"only the leader has merged": func(f *shippingFixture, m fixture.Message, hasSentCommit *atomic.Bool) bool {
+			if m.HasMergeStep(pb.MergeCommand_COMMIT) && m.InvolvesNode(f.followers[0].Name) {
+				return hasSentCommit.Swap(true)
+			}
+			return m.HasMergeStep(pb.MergeCommand_COMMIT) || (hasSentCommit.Load() && m.Raft != nil && m.From == f.leader.Name)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runShippingTest(t, func(t *testing.T, f *shippingFixture) {
+				hideFilesFromRepairs(f.Fixture)
+				f.writeTwoShards()
+				var hasSentCommit atomic.Bool
+				resumeMerge := f.AddFilter(func(m fixture.Message) bool { return dropsMessage(f, m, &hasSentCommit) })
+				request := fixture.NewMerge(f.GetShard(fixture.RightRow))
+				_, err := f.Router.CallRow(f.NewDeadline(time.Second), fixture.EncodeRow(fixture.LeftRow), request)
+				require.Equal(t, hasSentCommit.Load(), err == nil, err)
+				fixture.StopNodes(f.StoreNodes)
+				resumeMerge()
+				for index, row := range shardRows {
+					f.damageIndexes(f.followers[index], f.listFilesOfShard(f.followers[index], row))
+				}
+				fixture.StartNodes(f.StoreNodes)
+				time.Sleep(12 * settleDuration)
+				require.False(t, slices.ContainsFunc(f.StoreNodes, (*clustertest.Node).HasExited))
+				f.writeRows(fixture.LeftRow, 2)
+				f.requireRowsOnRunningStores()
+			})
+		})
+	}
 }
