@@ -2,7 +2,6 @@ package registry
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/cutwater/cutwater/internal/network/shardmap"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -68,16 +67,4 @@ func (r *Registry) ListShards() (shards []*pb.ShardDescriptor) {
 		shards = append(shards, shard)
 	}
 	return shards
-}
-
-// IsOutdated reports whether the registry has a split or merge that shard lacks.
-func (r *Registry) IsOutdated(shard *pb.ShardDescriptor) bool {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	return ContainsLaterEpoch(r.descriptors.ListOverlapping(shard), shard)
-}
-
-// ContainsLaterEpoch reports whether one of others has a split or merge that shard lacks.
-func ContainsLaterEpoch(others []*pb.ShardDescriptor, shard *pb.ShardDescriptor) bool {
-	return slices.ContainsFunc(others, func(other *pb.ShardDescriptor) bool { return other.Epoch > shard.Epoch })
 }

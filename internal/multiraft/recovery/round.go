@@ -29,7 +29,7 @@ type round struct {
 }
 
 // addReply ignores a learner that reports its own removal. No round waits for a learner, and after a rebuild
-// from copies it may have the replica ID of a tombstone, whose membership is of the discarded history.
+// by v0.5.0 it may have the replica ID of a tombstone, whose membership is of the discarded history.
 func (r *round) addReply(replicaID uint64, reply *pb.RecoveryReply) {
 	if r.membership.FindReplica(replicaID).GetIsLearner() && reply.Membership.GetVersion() > r.membership.Version && reply.Membership.FindReplica(replicaID) == nil {
 		return

@@ -132,7 +132,7 @@ func (l *leader) receiveRecord(record *pb.ShardCommit) {
 		return
 	}
 	hasEntry := l.gate.registered.IsAtLeast(recovery.GetRegisteredPosition(record)) || (record.Term == l.term && l.hasOwnEntry(record.Index, record.Checksum))
-	// A rebuild of the registry or an accepted loss removes the seal on which a leader without a commit depends.
+	// A rollback of the registry can remove the seal on which a leader without a commit depends.
 	hasLostSeal := l.gate.registered.Term != l.term && record.Term != l.term && !record.IsSealedBefore(l.term)
 	if record.GrantedTerm > l.term || !hasEntry || hasLostSeal {
 		l.handleRejection(record)
