@@ -58,3 +58,10 @@ func (h *Host) ReportDelays(request *pb.HeartbeatRequest) {
 	request.MeanLoopDelayUs, request.PeakLoopDelayUs = meanLoopDelay.Microseconds(), peakLoopDelay.Microseconds()
 	request.AppendDelaysUs = h.transport.TakeAppendDelays()
 }
+
+// TakePeakLoopDelay returns the longest recent wait of a tick for the event loop of the replica's node.
+// It is for a node that does not call Host.ReportDelays.
+func (g *Group) TakePeakLoopDelay() time.Duration {
+	_, peak := g.host.loopDelays.takeSummary()
+	return peak
+}

@@ -34,6 +34,8 @@ The table has the greatest ratio to the peak of the loop's delay that a saturate
 | 2 s | 6.5 | 4.1 | 3.6 | 2.0 |
 | 4 s (chosen, with a factor of 6) | 3.8 | 3.8 | 2.8 | 1.8 |
 
+The delays of a heartbeat are also compared with the coordinator's own loop. The first version omitted that: with the coordinators' cores taken by a test suite, it marked stores nine times in three minutes for their links to the coordinators.
+
 A delay of 3 s always counts. The loop's delay itself makes a store slow only from 600 ms on, as a frequent pause.
 
 Raising the least added delay of a heartbeat from 100 to 300 ms failed `TestClusterIsFreshSoonAfterLeaderGetsSecondsOfQueue` in 2 of 20 runs, and was undone.

@@ -13,13 +13,13 @@ import (
 
 // updateStoreHealth adds the result of the health monitor to stores, and publishes it for heartbeats.
 func (b *Balancer) updateStoreHealth(stores []placement.Store) {
-	samples := map[uint64]health.StoreSample{}
+	samples, loopDelay := map[uint64]health.StoreSample{}, b.term.Group.TakePeakLoopDelay()
 	for _, store := range stores {
 		// A store with a stalled disk is suspect or dead, and yet sends heartbeats.
 		last, isOverdue := b.stores.GetHeartbeat(store.ID), !b.stores.HasRecentHeartbeat(store.ID)
 		if store.State == placement.StoreLive || store.State == placement.StoreSuspect || (store.State == placement.StoreDead && !isOverdue && last.StallCause != "") {
 			sample := last.Health
-			sample.IsOverdue = isOverdue
+			sample.IsOverdue, sample.CoordinatorLoopDelay = isOverdue, loopDelay
 			samples[store.ID] = sample
 		}
 	}

@@ -201,3 +201,14 @@ func TestHungDiskMakesSaturatedStoreSlow(t *testing.T) {
 	require.Empty(t, listSlowStores(monitor, time.Unix(1, 0), samples))
 	require.Equal(t, []uint64{3}, listSlowStores(monitor, time.Unix(1, 0).Add(meanDelayDuration), samples))
 }
+
+// A coordinator that lacks CPU responds to some stores much later than to others.
+func TestSaturatedCoordinatorMakesNoStoreSlow(t *testing.T) {
+	t.Parallel()
+	for loopDelay, expectedNodeIDs := range map[time.Duration][]uint64{0: {3}, 200 * time.Millisecond: nil} {
+		late := StoreSample{CoordinatorLoopDelay: loopDelay, RoundTrip: time.Second, AddedHeartbeatDelay: time.Second}
+		monitor, samples := NewClusterMonitor(), map[uint64]StoreSample{1: {}, 2: {}, 3: late}
+		require.Empty(t, listSlowStores(monitor, time.Unix(1, 0), samples))
+		require.Equal(t, expectedNodeIDs, listSlowStores(monitor, time.Unix(1, 0).Add(lastingDelayDuration), samples))
+	}
+}

@@ -22,10 +22,29 @@ const (
 	schedulingDelayDecay = 4 * time.Second
 )
 
+// schedulingDelay is how long a node has recently waited for its CPU.
+type schedulingDelay time.Duration
+
+// addSample returns the greater of loopDelay and what remains of d after elapsed.
+func (d schedulingDelay) addSample(loopDelay, elapsed time.Duration) schedulingDelay {
+	decay := math.Exp(-elapsed.Seconds() / schedulingDelayDecay.Seconds())
+	return max(schedulingDelay(loopDelay), schedulingDelay(decay*float64(d)))
+}
+
+// dropIfExplained returns zero if d can account for delay, and otherwise delay.
+func (d schedulingDelay) dropIfExplained(delay time.Duration) time.Duration {
+	if delay < min(schedulingDelayFactor*time.Duration(d), timing.StallTimeout) {
+		return 0
+	}
+	return delay
+}
+
 // StoreSample is what a store reports in a heartbeat.
 type StoreSample struct {
 	// PeakLoopDelay is the longest recent wait of a tick for the event loop, which does no I/O.
 	PeakLoopDelay time.Duration
+	// CoordinatorLoopDelay is the same for the coordinator that has received the heartbeat.
+	CoordinatorLoopDelay time.Duration
 	// PeakDiskDelay is the longest recent log write or disk read. A stall of the applies does not count, since
 	// overload causes those too, by full memtables. The store's own Monitor handles them.
 	PeakDiskDelay time.Duration
@@ -49,8 +68,8 @@ type StoreSample struct {
 // storeDelays has the delays of one store in one pass of a ClusterMonitor.
 type storeDelays struct {
 	StoreSample
-	// schedulingDelay is the decaying peak of PeakLoopDelay.
-	schedulingDelay time.Duration
+	// schedulingDelay is the decaying peak of PeakLoopDelay, and coordinatorDelay that of CoordinatorLoopDelay.
+	schedulingDelay, coordinatorDelay schedulingDelay
 	// peerDelays has the unexplained delay of the appends to or from each peer, by node ID.
 	peerDelays map[uint64]time.Duration
 	isSlow     bool
@@ -60,35 +79,29 @@ type storeDelays struct {
 func updateDelays(
 	previous map[uint64]storeDelays, elapsed time.Duration, samples map[uint64]StoreSample,
 ) map[uint64]storeDelays {
-	stores, decay := map[uint64]storeDelays{}, math.Exp(-elapsed.Seconds()/schedulingDelayDecay.Seconds())
+	stores := map[uint64]storeDelays{}
 	for nodeID, sample := range samples {
 		if sample.IsOverdue {
 			sample = StoreSample{IsOverdue: true, IsCatchingUp: sample.IsCatchingUp}
 		}
-		decayed := time.Duration(decay * float64(previous[nodeID].schedulingDelay))
 		stores[nodeID] = storeDelays{
-			StoreSample: sample, schedulingDelay: max(sample.PeakLoopDelay, decayed), peerDelays: map[uint64]time.Duration{},
+			StoreSample: sample, peerDelays: map[uint64]time.Duration{},
+			schedulingDelay:  previous[nodeID].schedulingDelay.addSample(sample.PeakLoopDelay, elapsed),
+			coordinatorDelay: previous[nodeID].coordinatorDelay.addSample(sample.CoordinatorLoopDelay, elapsed),
 		}
 	}
 	for senderID, sender := range stores {
 		for receiverID, microseconds := range sender.AppendDelaysMicroseconds {
 			// A store that is catching up fills its links on purpose.
 			if receiver, exists := stores[receiverID]; exists && !sender.IsCatchingUp && !receiver.IsCatchingUp {
-				delay := sender.dropIfExplained(receiver.dropIfExplained(time.Duration(microseconds) * time.Microsecond))
+				delay := time.Duration(microseconds) * time.Microsecond
+				delay = max(sender.schedulingDelay, receiver.schedulingDelay).dropIfExplained(delay)
 				delay = max(delay, sender.peerDelays[receiverID])
 				sender.peerDelays[receiverID], receiver.peerDelays[senderID] = delay, delay
 			}
 		}
 	}
 	return stores
-}
-
-// dropIfExplained returns zero if the store's wait for its CPU can account for delay, and otherwise delay.
-func (s storeDelays) dropIfExplained(delay time.Duration) time.Duration {
-	if delay < min(schedulingDelayFactor*s.schedulingDelay, timing.StallTimeout) {
-		return 0
-	}
-	return delay
 }
 
 // getLinkDelay returns the delay that over a third of the store's peers, and at least two, have to it. So
@@ -106,19 +119,19 @@ func (s storeDelays) getSyncDelay() (time.Duration, bool) {
 		// Its writes are as large as the disk allows.
 		return 0, false
 	}
-	return s.dropIfExplained(s.MeanSyncDuration), s.MeanSyncDuration > 0
+	return s.schedulingDelay.dropIfExplained(s.MeanSyncDuration), s.MeanSyncDuration > 0
 }
 
 func (s storeDelays) getPeakDiskDelay() (time.Duration, bool) {
-	return s.dropIfExplained(s.PeakDiskDelay), !s.IsOverdue
+	return s.schedulingDelay.dropIfExplained(s.PeakDiskDelay), !s.IsOverdue
 }
 
 func (s storeDelays) getRoundTrip() (time.Duration, bool) {
-	return s.dropIfExplained(s.RoundTrip), !s.IsOverdue
+	return max(s.schedulingDelay, s.coordinatorDelay).dropIfExplained(s.RoundTrip), !s.IsOverdue
 }
 
 func (s storeDelays) getAddedHeartbeatDelay() (time.Duration, bool) {
-	return s.dropIfExplained(s.AddedHeartbeatDelay), !s.IsOverdue
+	return max(s.schedulingDelay, s.coordinatorDelay).dropIfExplained(s.AddedHeartbeatDelay), !s.IsOverdue
 }
 
 func (s storeDelays) getPause() (time.Duration, bool) { return s.PeakLoopDelay, !s.IsOverdue }
