@@ -13,3 +13,5 @@
 **Open:** in that order, the node ID is still fenced. A rebuild without the stores that have recorded the fence admits the current directories. A full fix needs fences of single directories.
 
 **Tests:** `TestCurrentDirectoriesAreAdmittedAfterOriginalsWereRefused` fails without the fix. `TestCurrentDirectoriesAreAdmittedAfterOriginalsWereAdmitted` is marked as expected to fail, and checks the workaround.
+
+**Ended in v0.6.0,** in which [every recovery creates a new cluster](../decisions/recovery-as-new-cluster.md). `test/replication/recovery` has this trigger.

@@ -13,3 +13,5 @@
 **Open:** `discarded-directory-stops-coordinators`. A directory whose discarded rebuild has continued the group's own history still stops the group, as does any rebuilt directory for a group that was never rebuilt. Each looks like a valid rebuild whose stores restart. No fix was tried. Both cases were shown in tests, and not on real processes.
 
 **Tests:** `TestDiscardedDirectoryOfCurrentStoreStopsNoCoordinator` fails without the fix. `TestRunningStoreOfSeparateBranchStopsCoordinators` covers the exit. `TestDirectoryOfDiscardedSuccessorStopsNoCoordinator` has both open cases, marked as expected to fail. It also checks that the service resumes with the store's current directory and a restart of the coordinator.
+
+**Ended in v0.6.0,** in which [every recovery creates a new cluster](../decisions/recovery-as-new-cluster.md). `test/replication/recovery` has this trigger.

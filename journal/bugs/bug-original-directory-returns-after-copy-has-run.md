@@ -23,3 +23,5 @@ A reported limit is durable and never falls, also under v0.4.0. So the check can
 **Open:** the original is admitted if it reports to a rebuild before the other stores, since a rebuild learns the limits from those. Excluding a store that already runs needs a fence, which [bars its current directory too](bug-current-directories-stay-barred-after-originals-report.md). It is also admitted if it resumes with its memory or starts under v0.4.0, which no test shows. Later tests found two more gaps, [with a drained store](bug-rebuild-with-drain-admits-original-that-reports-last.md) and [after a rollback](bug-accepted-loss-forgotten-after-rollback.md), and [a regression](bug-rebuild-refuses-old-disk-without-accepted-loss.md).
 
 **Tests:** `TestOriginalDirectoryIsRefusedAfterCopyHasRun`, `TestOriginalDirectoryIsRefusedAfterAcceptedLossWithinLimitStep` and `TestOriginalDirectoryIsRefusedByRebuildAfterAcceptedLoss` fail without the fix. The last has the open case, marked as expected to fail. `TestLossIsAcceptedAgainOnSameCopies` covers the exemption. On real processes, the original exited in 3 of 3 runs. The current directories were admitted after a power loss, a rebuild, a rollback to v0.4.0 and another upgrade.
+
+**Ended in v0.6.0,** in which [every recovery creates a new cluster](../decisions/recovery-as-new-cluster.md). `test/replication/recovery` has this trigger.

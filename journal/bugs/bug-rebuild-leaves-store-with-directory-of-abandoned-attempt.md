@@ -9,3 +9,5 @@
 **Open:** `store-keeps-directory-of-abandoned-rebuild`. No fix was tried, since there was no time to test one. The fix to try: have a rebuild's generation exceed each reported `DirectoryVersion`, or have a store replace its cached directory when its generation rises.
 
 **Test:** `TestStoresReplaceDirectoryOfAbandonedRebuild` is marked as expected to fail. A clock step gives the attempt the greater generation, and a request with an unknown history start forces each store's lookup. Without those lookups, the shard is served. The test also checks that a restart of the stores ends the outage.
+
+**Ended in v0.6.0,** in which [every recovery creates a new cluster](../decisions/recovery-as-new-cluster.md). `test/replication/recovery` has this trigger.

@@ -11,3 +11,5 @@ It showed in 2 of 4 attempts on real processes, since the call races with the he
 **Fix:** none was attempted, since no time remained to test one. The request could carry the sender's generation, to be checked as in `OmitBarredRegistrations`.
 
 **Test:** `TestCoordinatorsRefuseShardRegistrationOfPausedOriginal` is marked as expected to fail. It sends a recorded request of the original with the discarded descriptor, and checks only the registry.
+
+**Ended in v0.6.0,** in which [every recovery creates a new cluster](../decisions/recovery-as-new-cluster.md). `test/replication/recovery` has this trigger.

@@ -11,3 +11,5 @@
 **Fix:** none was attempted, since no time remained to test one. Setting the limit only for the stores that have reported lost writes would admit the original of a copy that held no registered commit.
 
 **Test:** `TestOldDiskCatchesUpAfterRebuildWithLostWrites` is marked as expected to fail.
+
+**Ended in v0.6.0,** in which [every recovery creates a new cluster](../decisions/recovery-as-new-cluster.md). `test/replication/recovery` has this trigger.

@@ -11,3 +11,5 @@
 **Limit:** the plan still counts such a voter if the discarded membership has a quorum of running stores. Stop that voter's store, and declare it lost. `TestShardRecoveryDoesNotCountVoterWhoseRemovalHasQuorum` checks that action, and is marked as expected to fail.
 
 **Test:** `TestShardRecoveryAfterRebuildDoesNotCountVoterWithoutReplica` fails without the fix.
+
+**Ended in v0.6.0,** in which [every recovery creates a new cluster](../decisions/recovery-as-new-cluster.md). `test/replication/recovery` has this trigger.

@@ -9,3 +9,5 @@
 **Fix:** none was attempted, since no time remained to test one.
 
 **Test:** `TestRebuildFromCopiesIgnoresRunningOriginal` is marked as expected to fail. It shows the stall, once the original has won the first election and the other stores have reached it before its copy starts. It does not show the stores that are not ready.
+
+**Ended in v0.6.0,** in which [every recovery creates a new cluster](../decisions/recovery-as-new-cluster.md). `test/replication/recovery` has this trigger.

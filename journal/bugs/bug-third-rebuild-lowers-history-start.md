@@ -9,3 +9,5 @@
 **Open:** `third-rebuild-lowers-history-start`. No fix was tried, since there was no time to test one. The fix to try: store the history start in `BARRIERS` before a heartbeat reports it.
 
 **Test:** `TestRebuildRaisesHistoryStartAfterStoresRestart` is marked as expected to fail. It withholds the timestamp limits from the stores, and restarts those between two rebuilds. Without that restart, the history starts ascend. It checks their order, not the worker's stall. The action in the README is that of the error message, and was not tested for this case.
+
+**Ended in v0.6.0,** in which [every recovery creates a new cluster](../decisions/recovery-as-new-cluster.md). `test/replication/recovery` has this trigger.

@@ -15,3 +15,5 @@ The copies also reuse the replica IDs of the discarded history. A move to a stor
 **Fix to try:** a store answers an append for a removed replica ID with its tombstone. The leader removes that member, and raises `NextReplicaId` above the tombstone's ID, so that the balancer can add the store again.
 
 **Test:** `TestRebuildFromCopiesRestoresReplicaOfRemovedVoter` is marked as expected to fail.
+
+**Ended in v0.6.0,** in which [every recovery creates a new cluster](../decisions/recovery-as-new-cluster.md). `test/replication/recovery` has this trigger.

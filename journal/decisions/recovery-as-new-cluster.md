@@ -2,7 +2,7 @@
 
 ## Problem
 
-v0.5.0 had three procedures after a loss: `LOST_WRITES.accepted`, `recover-shards` and `--rebuild-from`. Each forked the history but kept the cluster, node and replica IDs. A copy and its original then looked alike, so the coordinators inferred ancestry from timestamp limits, log ends and generations, while heartbeats arrived in any order. Twelve known issues came from that, and each fix added a rule.
+v0.5.0 had three procedures after a loss: `LOST_WRITES.accepted`, `recover-shards` and `--rebuild-from`. Each forked the history but kept the cluster, node and replica IDs. A copy and its original then looked alike, so the coordinators inferred ancestry from timestamp limits, log ends and generations, while heartbeats arrived in any order. Ten open known issues came from that, and each fix added a rule.
 
 ## The procedure
 
@@ -61,6 +61,18 @@ It recovers if the run count shows a rollback, if a node exits during the start 
 - The timestamp limit. It orders timelines after a rollback of the coordinators, and gives the plan its first timestamp.
 - The refusals that earlier recoveries have stored, as one function that the coordinators and the plan share. It refuses a fenced store, a directory below the limit of an accepted loss, any directory of an earlier generation than a finished rebuild, and one of that generation that is beyond the rebuild's cutoff. The third is stricter than v0.5.0, which admitted an earlier copy and so had to tell it from an original.
 - An unfinished rebuild, or a file `LOST_WRITES.accepted`, stops its node with the advice to run `recover`.
+
+## Results
+
+7afaa4c9 removed 4,301 lines of Go and protocol definitions and added 2,588, without tests and generated code. It removed 4,664 lines of tests and added 1,343.
+
+| Step | Input | Time, 3 runs |
+|---|---|---|
+| `inspect` | A cleanly stopped store with 200,000 pages, and 534 MiB of run files and catalog in the page cache | 0.16 to 0.20 s; `cat` of its run files took 0.11 to 0.13 s |
+| `apply` | The same store, with hard links | 0.23 to 0.25 s |
+| The plan, in `BenchmarkNewPlan` | 400 stores and 12,000 shards | 0.41 to 0.44 s |
+
+The machine had 32 cores and a load average above 100. Both `inspect` and `apply` read every run file, so a store that exceeds its memory should take two passes at the speed of its disk. Neither that nor a recovery on many machines is measured.
 
 ## Options
 
