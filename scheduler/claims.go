@@ -25,6 +25,13 @@ type Claim struct {
 // ErrInvalidClaim reports a Claim whose Index skips a task.
 var ErrInvalidClaim = errors.New("invalid claim")
 
+// GetHomeTasks returns the tasks [start, end) that partition has if none takes any from another. A partition
+// that never calls ClaimTask may run those instead, since it loses none.
+func GetHomeTasks(partition client.Partition, taskCount int) (start, end int) {
+	share := policy.NewShare(partition.Index, partition.GetCount(), taskCount)
+	return share.Start, share.End
+}
+
 // ClaimTask returns the index of a task, unless the partition has received all of its own. The partitions
 // together get each task exactly once, and a faster one gets more. The answer to a claim never changes,
 // so claims may be repeated, delayed or sent by several runs of one partition.
@@ -49,7 +56,7 @@ func (s *Scheduler) ClaimTask(ctx context.Context, claim Claim) (taskIndex int, 
 		return writeValue(transaction, key, share)
 	})
 	if position, exists := share.GetClaim(claim.Index); err == nil && exists {
-		return policy.GetTaskIndex(position, claim.TaskCount), true, nil
+		return policy.GetClaimedTask(position, claim.Partition.GetCount(), claim.TaskCount), true, nil
 	}
 	return 0, false, err
 }

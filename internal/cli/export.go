@@ -51,7 +51,8 @@ request as the snapshot was old then, and at least a minute.`,
 			return newUsageError("--files is empty, expected names such as link_features,domains")
 		}
 		result, err := exportFiles(ctx, connection, outputDirectory, exportOptions, resumes)
-		if err != nil && fileNames != nil && hasErrorCode(err, api.CodeInvalidRequest) {
+		hasSelection := fileNames != nil || exportOptions.Filter != api.Filter{}
+		if err != nil && hasSelection && hasErrorCode(err, api.CodeInvalidRequest) {
 			return convertInvalidRequest(err)
 		} else if err != nil {
 			return fmt.Errorf("export to %s: %w", outputDirectory, err)

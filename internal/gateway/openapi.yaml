@@ -508,8 +508,9 @@ paths:
       tags: [queries]
       summary: Get the next segment of a partition, so that a faster partition exports more
       description: |
-        If all partitions request their segments here, and not from `/v1/export`, they together get each
-        row exactly once. The answer for an `index` never changes. `snapshot` and `partition` are required.
+        A partition takes its segments either from here or from `/v1/export`, in all of its runs. The
+        partitions together get each row exactly once. The answer for an `index` never changes.
+        `snapshot` and `partition` are required.
       parameters:
         - {name: file, in: query, required: true, description: A file of the plan., schema: {type: string}}
         - name: index

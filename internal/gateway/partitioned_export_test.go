@@ -12,6 +12,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/api"
+	"github.com/cutwater/cutwater/internal/gateway/plan"
 )
 
 func TestPlansOfExportsAndBackupsHaveSeparateLimits(t *testing.T) {
@@ -33,6 +34,43 @@ func TestPlansOfExportsAndBackupsHaveSeparateLimits(t *testing.T) {
 	} {
 		statusCode, body := gateway.sendRaw(method, target, "")
 		require.Equal(t, http.StatusOK, statusCode, body)
+	}
+}
+
+// Failure: rows are missing or repeated if some partitions claim their segments, and others use their plan.
+// Release v0.5.0 has stored at most one span for each partition, and gave the partition the one with its index.
+func TestClaimedSegmentsOfLonePartitionAreThoseOfItsPlan(t *testing.T) {
+	t.Parallel()
+	gateway, cluster := startSystem(t)
+	snapshot := gateway.indexLines(sampleLines...).Token
+	for partitionCount, spanCount := range map[int]int{4: 3, 5: 5, 3: 11} {
+		spans := make([]plan.Span, spanCount)
+		for index := range spans {
+			spans[index].ByteCount = int64(1 + index)
+		}
+		name := fmt.Sprintf("%s/%d/pg/ ", snapshot.Timestamp(), partitionCount)
+		_, err := plan.LoadOrStore(t.Context(), cluster.NewClient(), plan.Kind{Name: "export", PlansPerJob: 1}, name,
+			func() ([]plan.Span, error) { return spans, nil })
+		require.NoError(t, err)
+		options := api.ExportOptions{ReadOptions: api.ReadOptions{Exact: snapshot}, Format: api.FormatJSONLines}
+		options.Files = api.FilePages
+		for index := range partitionCount {
+			options.Partition = client.Partition{Index: index, Count: partitionCount}
+			planned, err := gateway.PlanExport(t.Context(), options)
+			require.NoError(t, err)
+			var claimed []api.Segment
+			for {
+				segment, err := gateway.ClaimSegment(t.Context(), api.FilePages, len(claimed), options)
+				if require.NoError(t, err); segment == nil {
+					break
+				}
+				claimed = append(claimed, *segment)
+			}
+			require.ElementsMatch(t, planned.Files[0].Segments, claimed)
+			if index < spanCount && spanCount <= partitionCount {
+				require.EqualValues(t, 1+index, claimed[0].ByteCount)
+			}
+		}
 	}
 }
 

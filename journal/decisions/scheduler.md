@@ -15,6 +15,8 @@ The public package `scheduler` imports only `client`, so that `linkindex` can us
 | `ClaimTask` | Divides tasks between partitions whose results stay on their own machines | `export --partition` | Backups, restores |
 | `Progress` | Phase, rate and remaining time, stored for `status` | All | |
 
+A restore or a load closes the shards, so it cannot store its progress there. Those will need the coordinators, or the records of the import.
+
 ### Jobs in the cluster
 
 A job has one record, and one row for each unfinished task of its current phase. One process owns it, and rewrites the record every second. Another takes over once it has seen no change for 6 s on its own clock.
@@ -35,7 +37,7 @@ All tasks share one window of pending notifications. It grows while they are pro
 
 ### Partitions
 
-Each partition has a home range of the tasks, and takes them from the front. Then it takes tasks from the back of the partition that has the most left.
+Each partition has a home range of the tasks, and takes them in a spread order. Then it takes the last tasks of the partition that has the most left.
 
 - A claim is permanent, and a partition's claims form an append-only list. A rerun or a concurrent copy of the command reads the same list.
 - A partition is sealed when it finds nothing to take, before it publishes. So its list cannot grow after a command has exited with 0.
@@ -50,7 +52,7 @@ The names of an export's files are documented, so they cannot be new each time. 
 2. The export replaces the object `.cutwater-export-state`, on the condition that it is unchanged since the export began.
 3. It aborts all other uploads of the documented names. No earlier export can write after that.
 4. It overwrites each earlier file with a placeholder that no reader parses, and then completes its own uploads. So a kill never leaves files of two snapshots, and nothing is deleted. The placeholder's upload is created before the file's, since a server may order uploads by their creation.
-5. It deletes an earlier file only if it does not replace it. The state lists the name before the request, and until a response shows that no attempt is outstanding. An export refuses to write a listed name.
+5. It deletes an earlier file only if it does not replace it. A marker object with a new name exists from before the request until a response shows that no attempt is outstanding. An export refuses to write a file that has a marker, so a kill at that moment needs an operator. The markers were first a list in the state, which an overtaken export could not correct.
 6. It replaces the state again, with a new generation. That voids every checkpoint, so no result depends on deleting one.
 
 A Parquet file is its segments, each a whole Parquet file, and one more footer that lists the row groups of all. So it is claimed and resumed like JSON Lines, and nothing is decoded. Such a file has no page index.
@@ -61,3 +63,27 @@ A Parquet file is its segments, each a whole Parquet file, and one more footer t
 | Giving the files new names, with a manifest | Users' programs read the documented names. |
 | Conditional deletions | MinIO ignores the condition, and equal content has an equal tag. |
 | Spooling each task, so that a file has concurrent tasks | A task of 1 GiB is about 5 GB of JSON. A file keeps one stream, which the gateway fills from eight scans. |
+
+## Measurements
+
+`bench/block_sweep.py`, on a 32-core AMD EPYC: every page links to the blocked domain, and 500 pages a second are ingested meanwhile. Each node has one core. The commits before and after alternated three times, and `verify` passed after each run. The host was contended during the last run before and the second run after, and the second before in part. The table has the median and the range.
+
+| | Before | After |
+|---|---|---|
+| 3 stores, 300,000 pages: `block`, s | 19.2 (16.8 to 34.8) | 15.9 (14.4 to 21.2) |
+| `unblock` | 16.9 (15.8 to 30.2) | 17.1 (16.1 to 24.7) |
+| 12 stores, 1,200,000 pages: `block` | 41.0 (40.0 to 76.6) | 15.8 (14.5 to 26.7) |
+| `unblock` | 57.4 (53.4 to 65.4) | 17.1 (14.7 to 26.6) |
+| The greatest p99 freshness of a run, s | 1.23 | 1.71; 0.99 without contention |
+
+So four times the stores sweep four times the pages in the same time. Nothing was run with cold data, or on many machines.
+
+### What failed
+
+- **The first window made ingest 8 s late.** It counted as full whenever it had not polled for a while, and so grew without being the limit. An `unblock` also had one task, which sent the whole window to one shard at a time. The window now grows only if it is still full after a poll, each shard has a bound, and the hidden links are cut at the shards of the pages.
+- **Two exports to one prefix failed on their shared checkpoint,** on Ceph and SeaweedFS but not in the model: a large one was a multipart upload, which aborted the other's. It is now one unconditional request.
+- **Spreading the claims over the whole table [gave wrong results](../bugs/bug-claimed-and-planned-partitions-differ.md).**
+
+### What it did not remove
+
+The change added product code. The old protocols of sweeps and exports were small, and those of backups, restores, loads, reverts and expiry remain. So do the S3 lock and its presigned deletions, 440 lines that only backups use.

@@ -31,7 +31,7 @@ const (
 
 var planKind = plan.Kind{Name: "export", PlansPerJob: tableCount}
 
-// PlanFiles returns those of fileNames to which the filter of source applies, with an equal share of their
+// PlanFiles returns those of fileNames to which the filter of source applies, with the home share of their
 // segments. The shares of all partitions have each row exactly once. Parquet files cannot be concatenated,
 // so each has one segment unless splitsParquet is set.
 func PlanFiles(
@@ -50,12 +50,8 @@ func PlanFiles(
 		if err != nil {
 			return nil, err
 		}
-		count := partition.GetCount()
-		spans = spans[partition.Index*len(spans)/count : (partition.Index+1)*len(spans)/count]
-		if len(spans) == 0 {
-			// A span without rows still yields a valid file.
-			spans = []plan.Span{{Start: []byte{0}, End: []byte{0}}}
-		}
+		start, end := scheduler.GetHomeTasks(partition, len(spans))
+		spans = spans[start:end]
 		if rows.Start = string(spans[0].Start); files == nil {
 			if err := CheckRange(ctx, source.Snapshot, rows); err != nil {
 				return nil, fmt.Errorf("read table %s: %w", rows.Table, err)
@@ -76,7 +72,7 @@ func PlanFiles(
 	return files, nil
 }
 
-// ClaimSegment is api.Client.ClaimSegment. Each partition has at least one segment, which may have no rows.
+// ClaimSegment is api.Client.ClaimSegment.
 func ClaimSegment(
 	ctx context.Context, source Source, fileName string, partition client.Partition, index int,
 ) (*api.Segment, error) {
@@ -90,17 +86,12 @@ func ClaimSegment(
 	}
 	// Partitions that differ in their format still have each row once.
 	name := api.FormatJSONLines.GetFileName(fileName) + "/" + formatPlanName(source, rows, partition.Count)
-	claim := scheduler.Claim{
-		Row: plan.GetClaimRow(name), TaskCount: max(len(spans), partition.Count), Partition: partition, Index: index,
-	}
-	switch spanIndex, exists, err := linkindex.NewScheduler(source.Cluster).ClaimTask(ctx, claim); {
-	case err != nil || !exists:
+	claim := scheduler.Claim{Row: plan.GetClaimRow(name), TaskCount: len(spans), Partition: partition, Index: index}
+	spanIndex, exists, err := linkindex.NewScheduler(source.Cluster).ClaimTask(ctx, claim)
+	if err != nil || !exists {
 		return nil, err
-	case spanIndex >= len(spans):
-		return &api.Segment{Range: api.EmptySegmentRange}, nil
-	default:
-		return new(convertSpan(spans[spanIndex])), nil
 	}
+	return new(convertSpan(spans[spanIndex])), nil
 }
 
 func convertSpan(span plan.Span) api.Segment {
@@ -115,6 +106,7 @@ func formatPlanName(source Source, rows client.Range, partitionCount int) string
 }
 
 // cutTable returns the segments of rows. Those of several partitions are stored, so that all get the same.
+// There is at least one for each partition, since a segment without rows still yields a valid file.
 func cutTable(ctx context.Context, source Source, rows client.Range, partitionCount int) ([]plan.Span, error) {
 	cutRows := func() ([]plan.Span, error) {
 		pieces, err := source.Cluster.CutRange(ctx, rows, piecesPerShard)
@@ -129,7 +121,11 @@ func cutTable(ctx context.Context, source Source, rows client.Range, partitionCo
 	if partitionCount == 1 {
 		return cutRows()
 	}
-	return plan.LoadOrStore(ctx, source.Cluster, planKind, formatPlanName(source, rows, partitionCount), cutRows)
+	spans, err := plan.LoadOrStore(ctx, source.Cluster, planKind, formatPlanName(source, rows, partitionCount), cutRows)
+	for len(spans) < partitionCount {
+		spans = append(spans, plan.Span{Start: []byte{0}, End: []byte{0}})
+	}
+	return spans, err
 }
 
 // SelectSegment returns the part of rows that is in bounds, the Range of an api.Segment.

@@ -20,6 +20,7 @@ import (
 	"github.com/cutwater/cutwater/internal/base/fileio"
 	"github.com/cutwater/cutwater/internal/jobs/location"
 	"github.com/cutwater/cutwater/internal/jobs/location/s3test"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 var denyRequest = s3test.RefuseRequest(http.StatusForbidden, "AccessDenied")
@@ -197,6 +198,36 @@ func TestS3StalledDeletionRemovesNoLaterFile(t *testing.T) {
 	require.True(t, hasResult(t, directory, result))
 }
 
+// interruptDeletion runs an export that omits the domains, and interrupts it at its deletion of them. The result
+// is that of an export that has the domains again.
+func interruptDeletion(t *testing.T, isKilled bool) error {
+	server, gateway, directory := s3test.Start(t), startGateway(t), openPrefix(t, "export")
+	requireExport(t, gateway.newJob(t, directory, false, api.FileDomains))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	interrupt := func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if cancel(); isKilled {
+			server.SetInterceptor(denyRequest)
+		}
+		forward.ServeHTTP(response, request)
+	}
+	server.SetInterceptor(interceptIf(isDomainsRequest(http.MethodDelete), interrupt))
+	_, err := gateway.newJob(t, directory, false, api.FileClusters).Run(ctx)
+	require.Error(t, err)
+	server.SetInterceptor(nil)
+	_, err = gateway.newJob(t, directory, false, api.FileDomains).Run(t.Context())
+	return err
+}
+
+func TestS3SignalDuringDeletionLeavesItsNameUsable(t *testing.T) {
+	require.NoError(t, interruptDeletion(t, false))
+}
+
+func TestS3KillDuringDeletionLeavesItsNameUsable(t *testing.T) {
+	err := interruptDeletion(t, true)
+	knownbug.ExpectFailure(t, "killed-s3-deletion-blocks-name", func(t require.TestingT) { require.NoError(t, err) })
+}
+
 func TestS3ThrottledDeletionLeavesItsNameUsable(t *testing.T) {
 	server, gateway, directory := s3test.Start(t), startGateway(t), openPrefix(t, "export")
 	server.SetInterceptor(s3test.FailFirstAttempts(s3test.RefuseRequest(http.StatusServiceUnavailable, "SlowDown")))
@@ -218,18 +249,42 @@ func TestS3ExportFailsUnchangedIfItCannotAbortUploads(t *testing.T) {
 	require.True(t, hasResult(t, directory, result))
 }
 
-func TestS3ExportThatIsOvertakenFails(t *testing.T) {
-	s3test.Start(t)
-	gateway, directory := startGateway(t), openPrefix(t, "export")
-	results := make(chan *Result, 1)
-	gateway.setInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
-		gateway.setInterceptor(s3test.ForwardRequest)
-		result, err := gateway.newJob(t, directory, false, api.FileClusters).Run(context.WithoutCancel(request.Context()))
-		assert.NoError(t, err)
-		results <- result
-		forward.ServeHTTP(response, request)
-	})
-	_, err := gateway.newJob(t, directory, false, api.FileDomains).Run(t.Context())
-	require.ErrorIs(t, err, location.ErrLocked)
-	require.True(t, hasResult(t, directory, <-results))
+// Failure: the earlier export aborts the uploads of the later one, or keeps copies of its files as edited ones.
+func TestS3ExportThatIsOvertakenFailsWithoutEffect(t *testing.T) {
+	server, gateway := s3test.Start(t), startGateway(t)
+	var readCount atomic.Int64
+	for name, isHeld := range map[string]func(*http.Request) bool{
+		"staging": func(request *http.Request) bool {
+			return strings.HasSuffix(request.URL.Path, location.CheckpointName)
+		},
+		"reading": func(request *http.Request) bool {
+			isRead := request.Method == http.MethodGet && strings.HasSuffix(request.URL.Path, api.FileInlinkCounts)
+			return isRead && readCount.Add(1) == 2
+		},
+		"aborting": func(request *http.Request) bool {
+			return request.Method == http.MethodGet && request.URL.Query().Has("uploads")
+		},
+	} {
+		directory, results := openPrefix(t, name), make(chan *Result, 1)
+		requireExport(t, gateway.newJob(t, directory, false, api.FileDomains))
+		overtake := func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+			server.SetInterceptor(nil)
+			gateway.snapshot.Add(2)
+			result, err := gateway.newJob(t, directory, false, api.FileDomains).Run(t.Context())
+			assert.NoError(t, err)
+			results <- result
+			// A third export has begun.
+			fileSet, err := directory.OpenFileSet(t.Context())
+			if assert.NoError(t, err) {
+				_, err = fileSet.BeginFile(t.Context(), api.FileClusters)
+				assert.NoError(t, err)
+			}
+			forward.ServeHTTP(response, request)
+		}
+		server.SetInterceptor(interceptIf(isHeld, overtake))
+		_, err := gateway.newJob(t, directory, false, api.FileDomains).Run(t.Context())
+		require.ErrorIs(t, err, location.ErrLocked, name)
+		require.True(t, hasResult(t, directory, <-results), name)
+		require.Equal(t, 2, server.CountUploads(t, name+"/"+api.FileClusters), name)
+	}
 }

@@ -9,8 +9,8 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -25,6 +25,9 @@ import (
 )
 
 var modelSeedCount = flag.Uint64("export-seeds", 3, "number of seeds of the models of exports")
+
+// markerPattern matches the object that the refusal of a deleted name tells the operator to delete.
+var markerPattern = regexp.MustCompile(`\.cutwater-export-deletions/\S+`)
 
 // A fault happens at one request of an export, to the gateway or to S3.
 type fault string
@@ -92,10 +95,10 @@ func (m *exportModel) runExports(seed uint64) {
 			m.runFaultyExport(fileNames)
 		}
 		result, err := m.newJob(fileNames).Run(m.t.Context())
-		if err != nil && strings.Contains(err.Error(), "an earlier deletion") {
+		for err != nil && markerPattern.MatchString(err.Error()) {
 			// The operator follows the error's advice.
 			m.deliverDelayedRequests(1)
-			require.NoError(m.t, m.directory.RemoveFile(m.t.Context(), ".cutwater-export-state"))
+			require.NoError(m.t, m.directory.RemoveFile(m.t.Context(), markerPattern.FindString(err.Error())))
 			result, err = m.newJob(fileNames).Run(m.t.Context())
 		}
 		require.NoError(m.t, err)

@@ -159,7 +159,8 @@ func (j *Job) preserveFile(ctx context.Context, preserved exportedFile) error {
 // since an interrupted publication leaves some of them.
 func (j *Job) buildRecord(ctx context.Context, staged []location.Staged) ([]byte, error) {
 	files, uncertain, err := listOwnedFiles(ctx, j.Directory, j.Options, true)
-	if err != nil {
+	// The files of an export that has overtaken this one may differ from the record that was read.
+	if err = cmp.Or(j.fileSet.CheckCurrent(ctx), err); err != nil {
 		return nil, err
 	}
 	for _, file := range uncertain {

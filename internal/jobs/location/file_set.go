@@ -27,8 +27,10 @@ type FileSet interface {
 	HasFile(ctx context.Context, staged Staged) (bool, error)
 	// WriteCheckpoint durably replaces CheckpointName. A reader may find any content that a writer has passed.
 	WriteCheckpoint(ctx context.Context, content []byte) error
+	// CheckCurrent fails with ErrLocked if another writer has begun to publish since the set was opened.
+	CheckCurrent(ctx context.Context) error
 	// Publish makes record appear, and then replaces all files that have one of names by files.
-	// It fails with ErrLocked if another writer has published since the set was opened.
+	// It includes CheckCurrent.
 	Publish(ctx context.Context, record Staged, files []Staged, names []string) error
 	// Discard deletes those of files that are not published, and StagingDirectoryName.
 	Discard(ctx context.Context, files []Staged) error

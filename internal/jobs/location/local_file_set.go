@@ -25,6 +25,8 @@ func (d Local) OpenFileSet(ctx context.Context) (FileSet, error) {
 
 func (d localFileSet) GetGeneration() string { return "" }
 
+func (d localFileSet) CheckCurrent(context.Context) error { return nil }
+
 func (d localFileSet) Close() { d.unlock() }
 
 func (d localFileSet) BeginFile(_ context.Context, name string) (Staged, error) {

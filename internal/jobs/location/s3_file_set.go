@@ -23,18 +23,20 @@ import (
 //     replaces the state object on the condition that it is unchanged, and then aborts all other uploads.
 //     After that, no earlier writer can write.
 //   - A deletion cannot be aborted, so an earlier file is overwritten by a placeholder instead.
-//   - A file that the new set lacks must be deleted. The state lists its name from before the request until
-//     its response, and no writer uses a listed name.
+//   - A file that the new set lacks must be deleted. A marker object exists from before the request until
+//     its response, and no writer uses the name of a file that has one.
 
-const stateObjectName = ".cutwater-export-state"
+const (
+	stateObjectName = ".cutwater-export-state"
+	// markerDirectoryName, the name of a file and a nonce form the name of a marker, which is thus never reused.
+	markerDirectoryName = ".cutwater-export-deletions"
+)
 
 // fileSetState is the content of stateObjectName.
 type fileSetState struct {
 	// Nonce gives each version its own entity tag.
 	Nonce      string
 	Generation string
-	// DeletedNames has the names whose deletion may still take effect.
-	DeletedNames []string `json:",omitempty"`
 }
 
 type s3FileSet struct {
@@ -70,8 +72,8 @@ func (s *s3FileSet) readState(ctx context.Context) (state fileSetState, _ object
 }
 
 // replaceState fails with ErrLocked if another writer has replaced s.state.
-func (s *s3FileSet) replaceState(ctx context.Context, generation string, deletedNames []string) error {
-	state := fileSetState{rand.Text(), generation, deletedNames}
+func (s *s3FileSet) replaceState(ctx context.Context, generation string) error {
+	state := fileSetState{rand.Text(), generation}
 	content, err := json.Marshal(state)
 	if err != nil {
 		return err
@@ -94,19 +96,30 @@ func (s *s3FileSet) GetGeneration() string { return s.state.Generation }
 
 func (s *s3FileSet) Close() {}
 
-func (s *s3FileSet) checkNameIsUsable(name string) error {
-	if slices.Contains(s.state.DeletedNames, name) {
+func (s *s3FileSet) CheckCurrent(ctx context.Context) error {
+	stored, _, err := s.readState(ctx)
+	if err == nil && stored != s.state {
+		return ErrLocked
+	}
+	return err
+}
+
+// checkNameIsUsable fails if a deletion of name may still take effect.
+func (s *s3FileSet) checkNameIsUsable(ctx context.Context, name string) error {
+	markers := s.withKey(s.key + markerDirectoryName + "/" + name)
+	entries, err := markers.listObjects(ctx, nil)
+	if len(entries) > 0 {
 		return fmt.Errorf("an earlier deletion of %s got no response, and could still remove the new file; "+
 			"use another prefix, or delete %s once no export runs and the server has recovered",
-			s.getURL(name), s.getURL(stateObjectName))
+			s.getURL(name), markers.getURL(entries[0].Name()))
 	}
-	return nil
+	return err
 }
 
 func (s *s3FileSet) BeginFile(ctx context.Context, name string) (staged Staged, err error) {
 	staged.Name = name
 	// Of two uploads, AWS may keep the one that was created last, in whatever order they complete.
-	if err = s.checkNameIsUsable(name); err == nil {
+	if err = s.checkNameIsUsable(ctx, name); err == nil {
 		staged.Placeholder, err = s.createUpload(ctx, name)
 	}
 	if err == nil {
@@ -139,7 +152,7 @@ func (s *s3FileSet) HasFile(ctx context.Context, staged Staged) (bool, error) {
 			return false, err
 		}
 	}
-	return err == nil, cmp.Or(err, s.checkNameIsUsable(staged.Name))
+	return err == nil, err
 }
 
 func (s *s3FileSet) WriteCheckpoint(ctx context.Context, content []byte) error {
@@ -148,15 +161,19 @@ func (s *s3FileSet) WriteCheckpoint(ctx context.Context, content []byte) error {
 }
 
 func (s *s3FileSet) Publish(ctx context.Context, record Staged, files []Staged, names []string) error {
-	if err := s.replaceState(ctx, s.state.Generation, s.state.DeletedNames); err != nil {
+	if err := s.replaceState(ctx, s.state.Generation); err != nil {
 		return err
 	}
 	ownUploads := []upload{record.Upload}
 	for _, file := range files {
+		if err := s.checkNameIsUsable(ctx, file.Name); err != nil {
+			return err
+		}
 		ownUploads = append(ownUploads, file.Upload, file.Placeholder)
 	}
 	for _, name := range append([]string{record.Name}, names...) {
-		if err := s.abortOtherUploads(ctx, name, ownUploads); err != nil {
+		// A writer that has been overtaken must not abort the uploads of its successor.
+		if err := s.abortOtherUploads(ctx, name, ownUploads, s.CheckCurrent); err != nil {
 			return err
 		}
 	}
@@ -173,7 +190,7 @@ func (s *s3FileSet) Publish(ctx context.Context, record Staged, files []Staged, 
 			return err
 		}
 	}
-	return s.replaceState(ctx, rand.Text(), s.state.DeletedNames)
+	return s.replaceState(ctx, rand.Text())
 }
 
 // removeEarlierFile hides the object with name if one of files replaces it, and otherwise deletes it.
@@ -185,22 +202,34 @@ func (s *s3FileSet) removeEarlierFile(ctx context.Context, name string, files []
 	} else if index >= 0 {
 		return s.publishFile(ctx, Staged{Name: name, Upload: files[index].Placeholder, Tail: []byte(placeholderContent)})
 	}
-	earlierNames := s.state.DeletedNames
-	if err := s.replaceState(ctx, s.state.Generation, append([]string{name}, earlierNames...)); err != nil {
+	// A signal must not leave the marker.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readTimeout)
+	defer cancel()
+	markerName := markerDirectoryName + "/" + name + "/" + rand.Text()
+	_, err = s.client.PutObject(ctx, s.newPutInput(markerName, nil), omitDefaultChecksum)
+	isOutstanding := false
+	// A later writer replaces the state after this check, and so finds the marker.
+	if err = cmp.Or(s.wrapError("write", markerName, err), s.CheckCurrent(ctx)); err == nil {
+		isOutstanding, err = s.deleteObject(ctx, name)
+	}
+	if isOutstanding {
 		return err
 	}
-	output, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.bucket, Key: aws.String(s.key + name)})
+	_, markerErr := s.deleteObject(ctx, markerName)
+	return cmp.Or(err, markerErr)
+}
+
+// deleteObject is unconditional. isOutstanding reports that one of its attempts may still take effect.
+func (p *prefix) deleteObject(ctx context.Context, name string) (isOutstanding bool, _ error) {
+	output, err := p.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &p.bucket, Key: aws.String(p.key + name)})
 	if err != nil {
-		return s.wrapError("delete", name, err)
+		return true, p.wrapError("delete", name, err)
 	}
 	attempts, _ := retry.GetAttemptResults(output.ResultMetadata)
-	for _, attempt := range attempts.Results {
-		// Only the server's own refusal shows that a failed attempt will have no effect.
-		if attempt.Err != nil && !hasErrorCode(attempt.Err, "SlowDown") {
-			return nil
-		}
-	}
-	return s.replaceState(ctx, s.state.Generation, earlierNames)
+	// Only the server's own refusal shows that a failed attempt will have no effect.
+	return slices.ContainsFunc(attempts.Results, func(attempt retry.AttemptResult) bool {
+		return attempt.Err != nil && !hasErrorCode(attempt.Err, "SlowDown")
+	}), nil
 }
 
 // publishFile succeeds if the object is that of staged, also after an earlier attempt or run has completed it.
@@ -226,7 +255,6 @@ func (s *s3FileSet) Discard(ctx context.Context, files []Staged) error {
 		s.abortUpload(ctx, file.Name, file.Upload)
 		s.abortUpload(ctx, file.Name, file.Placeholder)
 	}
-	input := &s3.DeleteObjectInput{Bucket: &s.bucket, Key: aws.String(s.key + CheckpointName)}
-	_, err := s.client.DeleteObject(ctx, input)
-	return s.wrapError("delete", CheckpointName, err)
+	_, err := s.deleteObject(ctx, CheckpointName)
+	return err
 }

@@ -106,7 +106,8 @@ func (p *prefix) uploadParts(ctx context.Context, name string, staged *Staged, c
 			break
 		}
 		if staged.Upload.ID == "" {
-			_ = p.abortOtherUploads(ctx, name, nil) // This deletes the parts that killed processes have left.
+			// This deletes the parts that killed processes have left.
+			_ = p.abortOtherUploads(ctx, name, nil, waitUntilLocked)
 			if staged.Upload, err = p.createUpload(ctx, name); err != nil {
 				break
 			}
@@ -140,8 +141,10 @@ func (p *prefix) createUpload(ctx context.Context, name string) (upload, error) 
 	return upload{aws.ToString(output.UploadId), nonce}, nil
 }
 
-// abortOtherUploads aborts every upload of name that is not one of kept.
-func (p *prefix) abortOtherUploads(ctx context.Context, name string, kept []upload) error {
+// abortOtherUploads aborts every upload of name that is not one of kept, if confirm succeeds after its listing.
+func (p *prefix) abortOtherUploads(
+	ctx context.Context, name string, kept []upload, confirm func(context.Context) error,
+) error {
 	input := &s3.ListMultipartUploadsInput{Bucket: &p.bucket, Prefix: aws.String(p.key + name)}
 	var err error
 	for pages := s3.NewListMultipartUploadsPaginator(p.client, input); err == nil && pages.HasMorePages(); {
@@ -152,8 +155,10 @@ func (p *prefix) abortOtherUploads(ctx context.Context, name string, kept []uplo
 		for _, listed := range page.Uploads {
 			uploadID := aws.ToString(listed.UploadId)
 			isKept := slices.ContainsFunc(kept, func(own upload) bool { return own.ID == uploadID })
-			if aws.ToString(listed.Key) == p.key+name && !isKept {
-				err = cmp.Or(err, p.sendAbort(ctx, name, uploadID))
+			if err == nil && aws.ToString(listed.Key) == p.key+name && !isKept {
+				if err = confirm(ctx); err == nil {
+					err = p.sendAbort(ctx, name, uploadID)
+				}
 			}
 		}
 	}

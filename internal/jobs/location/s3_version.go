@@ -44,9 +44,7 @@ func (p *prefix) checkConditionalWrites(ctx context.Context) error {
 	if err != nil {
 		return p.wrapError("write", name, err)
 	}
-	defer func() {
-		_, _ = p.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &p.bucket, Key: aws.String(p.key + name)})
-	}()
+	defer func() { _, _ = p.deleteObject(ctx, name) }()
 	for _, check := range []struct {
 		fault     string
 		replaced  objectVersion

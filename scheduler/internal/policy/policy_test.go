@@ -74,6 +74,14 @@ func TestPartitionsClaimEachTaskOnceAndAtMostTwiceTheMean(t *testing.T) {
 		for _, own := range positions {
 			require.LessOrEqual(t, len(own), max(2*taskCount/partitionCount, 1), "seed %d", seed)
 		}
+		for index := range partitionCount {
+			var homeOffsets []int
+			home := NewShare(index, partitionCount, taskCount)
+			for position := home.Start; position < home.End; position++ {
+				homeOffsets = append(homeOffsets, GetClaimedTask(position, partitionCount, taskCount)-home.Start)
+			}
+			requirePermutation(t, homeOffsets, home.End-home.Start)
+		}
 	}
 }
 

@@ -2,7 +2,7 @@ package policy
 
 import "fmt"
 
-// Share has the tasks of one partition, as positions in the order of GetTaskIndex.
+// Share has the tasks of one partition, as positions that GetClaimedTask converts.
 //
 // A partition claims the positions of its home range from the front, and then takes those of others from
 // the back. Its claims form a list that only grows, and no position is in two lists. So every run of a
@@ -20,6 +20,13 @@ type Share struct {
 func NewShare(partitionIndex, partitionCount, taskCount int) Share {
 	start := partitionIndex * taskCount / partitionCount
 	return Share{Start: start, Next: start, End: (partitionIndex + 1) * taskCount / partitionCount}
+}
+
+// GetClaimedTask returns the task at a position of a Share. The tasks of a home range are those with its
+// indexes, so a partition that claims nothing, and runs exactly those, agrees with the others.
+func GetClaimedTask(position, partitionCount, taskCount int) (taskIndex int) {
+	home := NewShare(((position+1)*partitionCount-1)/taskCount, partitionCount, taskCount)
+	return home.Start + GetTaskIndex(position-home.Start, home.End-home.Start)
 }
 
 // CountClaims returns the length of the partition's list.
