@@ -54,6 +54,8 @@ type gatherer struct {
 	meanBatchRows float64
 	// pollCount counts the requests in flight, also to stores that are no longer assigned.
 	pollCount int
+	// cancelCurrent ends the current call of gatherBatches, and all that it has begun.
+	cancelCurrent func()
 }
 
 // storeClaim is a claim with the store that granted it.
@@ -66,11 +68,15 @@ type storeClaim struct {
 
 func newGatherer(w *worker, observer Observer) *gatherer {
 	g := &gatherer{
-		batchRunner: batchRunner{worker: w, observer: observer, maxBatchRows: cmp.Or(observer.MaxBatchRows, defaultMaxBatchRows), metrics: newRunMetrics(observer.Name)},
-		signal:      make(chan struct{}, 1),
-		surgeSignal: make(chan struct{}, 1),
-		awaited:     map[*source]struct{}{},
-		lateClaims:  map[*workerclient.Round][]*storeClaim{},
+		batchRunner: batchRunner{
+			worker: w, observer: observer, metrics: newRunMetrics(observer.Name),
+			maxBatchRows: cmp.Or(observer.MaxBatchRows, defaultMaxBatchRows),
+		},
+		signal:        make(chan struct{}, 1),
+		surgeSignal:   make(chan struct{}, 1),
+		awaited:       map[*source]struct{}{},
+		cancelCurrent: func() {},
+		lateClaims:    map[*workerclient.Round][]*storeClaim{},
 	}
 	g.flow.signal = make(chan struct{}, 1)
 	return g
@@ -94,10 +100,29 @@ func (g *gatherer) setStores(storeIDs []workerclient.StoreID) {
 	g.sources = sources
 }
 
-// gatherBatches runs rounds until ctx ends. Their claims and transactions, which it
-// waits for, go on until workContext ends.
-func (g *gatherer) gatherBatches(ctx, workContext context.Context) {
+// runRounds runs rounds until ctx ends. Their claims and transactions, which it
+// waits for, go on until workContext ends or abandonWork is called.
+func (g *gatherer) runRounds(ctx, workContext context.Context) {
 	defer g.tasks.Wait()
+	for ctx.Err() == nil {
+		currentContext, cancelRounds := context.WithCancel(ctx)
+		currentWorkContext, cancelWork := context.WithCancel(workContext)
+		g.mutex.Lock()
+		g.cancelCurrent = func() { cancelRounds(); cancelWork() }
+		g.mutex.Unlock()
+		g.gatherBatches(currentContext, currentWorkContext)
+	}
+}
+
+// abandonWork cancels the runs in progress and stops renewing their claims, so that another worker gets the rows.
+func (g *gatherer) abandonWork() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.cancelCurrent()
+}
+
+// gatherBatches is runRounds without the wait for the transactions.
+func (g *gatherer) gatherBatches(ctx, workContext context.Context) {
 	defer g.finishPolls(workContext)
 	for ctx.Err() == nil {
 		// Rows stay in the stores, where other workers can claim them, until their batch can start.

@@ -97,7 +97,7 @@ func Run(ctx context.Context, c *client.Client, options Options, observers ...Ob
 	for _, g := range gatherers {
 		activated := make(chan struct{})
 		group.Go(func() error { return g.followAssignment(groupContext, activated) })
-		group.Go(func() error { g.gatherBatches(groupContext, workContext); return nil })
+		group.Go(func() error { g.runRounds(groupContext, workContext); return nil })
 		group.Go(func() error { return registerOnActivation(groupContext, c, g.observer, activated) })
 	}
 	<-groupContext.Done()
@@ -136,19 +136,23 @@ func (g *gatherer) followAssignment(ctx context.Context, activated chan<- struct
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
 		defer cancel()
 		report.IsLeaving = true
-		_, _, _ = g.client.RequestAssignment(ctx, report)
+		_, _ = g.client.RequestAssignment(ctx, report)
 	}()
 	for previousSample := readCPUSample(); ; {
 		report.Stores, report.Throughput, report.IsBacklogged = g.measureDemand(time.Now())
 		report.RepeatedRowCount = g.repeatedRowCount.Load()
-		storeIDs, delay, err := g.client.RequestAssignment(ctx, report)
+		assignment, err := g.client.RequestAssignment(ctx, report)
 		if err != nil {
 			return fmt.Errorf("request the stores of observer %q: %w", g.observer.Name, err)
 		}
+		storeIDs, delay := assignment.StoreIDs, assignment.Delay
 		if len(storeIDs) != len(report.Stores) {
 			g.logger.Info("assignment changed", "observer", g.observer.Name, "store_count", len(storeIDs), "lacks_cpu", report.IsStarved)
 		}
 		g.setStores(storeIDs)
+		if assignment.IsExcluded && len(report.Stores) > 0 {
+			g.abandonWork()
+		}
 		if len(storeIDs) > 0 && activated != nil {
 			close(activated)
 			activated = nil

@@ -34,5 +34,6 @@ func (s server) AssignStores(_ context.Context, request *pb.AssignmentRequest) (
 	return &pb.AssignmentResponse{
 		StoreNodeIds: nodeIDs, DelayMilliseconds: uint32(delay.Milliseconds()), IsWarm: l.workers.IsWarm(request.Observer, request.WorkerId),
 		Directory: l.term.State.GetNewerDirectory(request.DirectoryVersion), History: l.term.State.GetHistory(),
+		IsExcluded: len(nodeIDs) == 0 && l.workers.IsExcluded(request.Observer, request.WorkerId, time.Now()),
 	}, nil
 }

@@ -12,6 +12,8 @@ On six local stores at 500 changes a second, signals let the active one of three
 
 **Cost:** if all workers are starved, the stores move between them a few times. With every node starved, the peak lag was 45 s with and without the fix.
 
-**Still open:** the runs that the worker has begun keep their rows, for up to a minute each. A worker that is slow but gets a tenth of a core, or prompt timers, is relieved only by its backlog. Offering late rows to a second worker was not built, since it would double the work of an overloaded cluster.
+**Fix, for its runs:** the coordinator tells a worker that it is excluded. The worker then cancels its runs and stops renewing their claims, so the rows are offered again within 2 s.
 
-**Tests:** `TestStarvedWorkerStandsByIfAnotherCanServe` and `TestWorkerIsStarvedOnlyWithLateTimersAndLittleCPU`. No timer is late in virtual time, so only the runs above cover their connection. `TestStandbyWorkerTakesOverFromSlowWorker` stays marked: of ten rows, the first four wait for runs of 20 s.
+**Limits:** a worker that is slow but gets a tenth of a core, or prompt timers, is relieved only by its backlog. Offering late rows to a second worker was not built, since it would double the work of an overloaded cluster.
+
+**Tests:** `TestStarvedWorkerStandsByIfAnotherCanServe` and `TestWorkerIsStarvedOnlyWithLateTimersAndLittleCPU`. No timer is late in virtual time, so only the runs above cover their connection. `TestStandbyWorkerTakesOverFromSlowWorker` marks the reports as starved, and fails if the runs of 20 s keep their rows.

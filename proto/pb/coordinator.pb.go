@@ -2238,6 +2238,8 @@ type AssignmentResponse struct {
 	StoreNodeIds []uint64 `protobuf:"fixed64,1,rep,packed,name=store_node_ids,json=storeNodeIds,proto3" json:"store_node_ids,omitempty"`
 	// The worker stands by, and is among the next to be activated. It connects to the stores.
 	IsWarm bool `protobuf:"varint,610,opt,name=is_warm,json=isWarm,proto3" json:"is_warm,omitempty"`
+	// The worker stands by because it lacks CPU or is cut off. It abandons the runs that it has begun.
+	IsExcluded bool `protobuf:"varint,5,opt,name=is_excluded,json=isExcluded,proto3" json:"is_excluded,omitempty"`
 	// When to ask again.
 	DelayMilliseconds uint32 `protobuf:"varint,2,opt,name=delay_milliseconds,json=delayMilliseconds,proto3" json:"delay_milliseconds,omitempty"`
 	// Set if the caller's version is not current.
@@ -2287,6 +2289,13 @@ func (x *AssignmentResponse) GetStoreNodeIds() []uint64 {
 func (x *AssignmentResponse) GetIsWarm() bool {
 	if x != nil {
 		return x.IsWarm
+	}
+	return false
+}
+
+func (x *AssignmentResponse) GetIsExcluded() bool {
+	if x != nil {
+		return x.IsExcluded
 	}
 	return false
 }
@@ -4858,10 +4867,12 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x04load\x18\x02 \x01(\x01R\x04load\x12\x1d\n" +
 	"\n" +
 	"is_failing\x18\x03 \x01(\bR\tisFailing\x12\x18\n" +
-	"\abacklog\x18\x04 \x01(\x01R\abacklog\"\xe3\x01\n" +
+	"\abacklog\x18\x04 \x01(\x01R\abacklog\"\x84\x02\n" +
 	"\x12AssignmentResponse\x12$\n" +
 	"\x0estore_node_ids\x18\x01 \x03(\x06R\fstoreNodeIds\x12\x18\n" +
-	"\ais_warm\x18\xe2\x04 \x01(\bR\x06isWarm\x12-\n" +
+	"\ais_warm\x18\xe2\x04 \x01(\bR\x06isWarm\x12\x1f\n" +
+	"\vis_excluded\x18\x05 \x01(\bR\n" +
+	"isExcluded\x12-\n" +
 	"\x12delay_milliseconds\x18\x02 \x01(\rR\x11delayMilliseconds\x121\n" +
 	"\tdirectory\x18\x03 \x01(\v2\x13.cutwater.DirectoryR\tdirectory\x12+\n" +
 	"\ahistory\x18\x04 \x01(\v2\x11.cutwater.HistoryR\ahistory\"q\n" +

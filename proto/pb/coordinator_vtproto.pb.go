@@ -686,6 +686,7 @@ func (m *AssignmentResponse) CloneVT() *AssignmentResponse {
 	}
 	r := new(AssignmentResponse)
 	r.IsWarm = m.IsWarm
+	r.IsExcluded = m.IsExcluded
 	r.DelayMilliseconds = m.DelayMilliseconds
 	r.Directory = m.Directory.CloneVT()
 	r.History = m.History.CloneVT()
@@ -2637,6 +2638,9 @@ func (this *AssignmentResponse) EqualVT(that *AssignmentResponse) bool {
 		return false
 	}
 	if !this.History.EqualVT(that.History) {
+		return false
+	}
+	if this.IsExcluded != that.IsExcluded {
 		return false
 	}
 	if this.IsWarm != that.IsWarm {
@@ -6077,6 +6081,16 @@ func (m *AssignmentResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.IsExcluded {
+		i--
+		if m.IsExcluded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.History != nil {
 		size, err := m.History.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -9258,6 +9272,9 @@ func (m *AssignmentResponse) SizeVT() (n int) {
 	if m.History != nil {
 		l = m.History.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsExcluded {
+		n += 2
 	}
 	if m.IsWarm {
 		n += 3
@@ -15986,6 +16003,26 @@ func (m *AssignmentResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExcluded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExcluded = bool(v != 0)
 		case 610:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsWarm", wireType)
@@ -27642,6 +27679,26 @@ func (m *AssignmentResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExcluded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExcluded = bool(v != 0)
 		case 610:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsWarm", wireType)

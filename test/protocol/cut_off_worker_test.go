@@ -28,13 +28,13 @@ func (f *fixture) startOverloadedWorker(c *client.Client, workerID uint64) (isAc
 	report := workerclient.WorkerReport{WorkerID: workerID, Observer: "count"}
 	tasks.Go(func() {
 		rpc.Repeat(f.ctx, 250*time.Millisecond, func() {
-			storeIDs, _, err := workerclient.New(c).RequestAssignment(f.ctx, report)
+			assignment, err := workerclient.New(c).RequestAssignment(f.ctx, report)
 			if err != nil {
 				return
 			}
-			isActive.Store(len(storeIDs) > 0)
+			isActive.Store(len(assignment.StoreIDs) > 0)
 			report.Stores = nil
-			for _, storeID := range storeIDs {
+			for _, storeID := range assignment.StoreIDs {
 				report.Stores = append(report.Stores, workerclient.StoreLoad{StoreID: storeID, Load: 2})
 				tasks.Go(func() {
 					ctx, cancel := context.WithTimeout(f.ctx, time.Second)

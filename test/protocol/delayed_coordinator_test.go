@@ -112,7 +112,8 @@ func TestWorkerReportsDelayedStoreAsUnreachable(t *testing.T) {
 			_, err := f.trySetCells(worker, "x", "t:a")
 			require.NoError(t, err)
 		}
-		_, _, err := workerclient.New(worker).RequestAssignment(f.ctx, workerclient.WorkerReport{WorkerID: 1, Observer: "count"})
+		report := workerclient.WorkerReport{WorkerID: 1, Observer: "count"}
+		_, err := workerclient.New(worker).RequestAssignment(f.ctx, report)
 		require.NoError(t, err)
 		require.NoError(t, f.router.Refresh(f.ctx, []byte("t:a")))
 		require.Contains(t, reported, f.router.GetDirectory().Stores[f.findShard("t:a").Membership.Members[0].NodeId].Address)

@@ -26,6 +26,14 @@ func (s Stores) includesLeader(addresses []string) bool {
 	})
 }
 
+// IsExcluded reports whether a worker gets no store while another can serve.
+func (t *Table) IsExcluded(observer string, workerID uint64, now time.Time) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	w := t.getPool(observer, now).workers[workerID]
+	return w != nil && w.isExcluded(now)
+}
+
 func (w *worker) isExcluded(now time.Time) bool {
 	return now.Before(w.exclusionEnd)
 }

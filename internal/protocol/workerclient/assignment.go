@@ -43,10 +43,18 @@ type WorkerReport struct {
 	IsLeaving bool
 }
 
-// RequestAssignment returns the stores from which a worker is to claim rows, if
-// any, and the delay after which it must call again to keep them. An assignment
-// only avoids small batches: any worker may claim from any store.
-func (c *Client) RequestAssignment(ctx context.Context, report WorkerReport) (storeIDs []StoreID, delay time.Duration, err error) {
+// Assignment only avoids small batches: any worker may claim from any store.
+type Assignment struct {
+	// StoreIDs has the stores from which the worker is to claim rows. It is empty for one that stands by.
+	StoreIDs []StoreID
+	// Delay is the time after which it must call again to keep them.
+	Delay time.Duration
+	// IsExcluded reports that it stands by because it lacks CPU or is cut off.
+	IsExcluded bool
+}
+
+// RequestAssignment sends report to the coordinators.
+func (c *Client) RequestAssignment(ctx context.Context, report WorkerReport) (assignment Assignment, _ error) {
 	request := &pb.AssignmentRequest{
 		WorkerId: report.WorkerID, WorkerName: report.Name, Observer: report.Observer, IsLeaving: report.IsLeaving,
 		DirectoryVersion: c.router.GetDirectory().Version, Usage: rpc.ReadUsage(), RepeatedRowCount: report.RepeatedRowCount,
@@ -59,7 +67,7 @@ func (c *Client) RequestAssignment(ctx context.Context, report WorkerReport) (st
 	request.UnreachableAddresses = c.router.GetLinks().WatchUnreachableStores()
 	response, err := routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.AssignStores, request)
 	if err != nil {
-		return nil, 0, err
+		return assignment, err
 	}
 	c.router.UpdateDirectory(response.Directory)
 	// An active worker needs the announcements of all stores to restore its claims.
@@ -67,9 +75,11 @@ func (c *Client) RequestAssignment(ctx context.Context, report WorkerReport) (st
 		c.router.StartWarmUp()
 	}
 	for _, nodeID := range response.StoreNodeIds {
-		storeIDs = append(storeIDs, StoreID(nodeID))
+		assignment.StoreIDs = append(assignment.StoreIDs, StoreID(nodeID))
 	}
-	return storeIDs, time.Duration(response.DelayMilliseconds) * time.Millisecond, nil
+	assignment.Delay = time.Duration(response.DelayMilliseconds) * time.Millisecond
+	assignment.IsExcluded = response.IsExcluded
+	return assignment, nil
 }
 
 // ListStores returns the stores that may have notifications to claim.
