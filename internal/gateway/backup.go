@@ -22,7 +22,7 @@ const (
 	fullBackupAdvice = "take a full backup, with a --retain-changes that lasts until the next one"
 )
 
-func (s *service) handleBeginBackup(ctx context.Context, _ *request) (any, error) {
+func (s *jobService) handleBeginBackup(ctx context.Context, _ *request) (any, error) {
 	snapshot, release, err := s.openPinnedSnapshot(ctx, api.ReadOptions{})
 	if err != nil {
 		return nil, err
@@ -49,7 +49,7 @@ func (s *service) handleBeginBackup(ctx context.Context, _ *request) (any, error
 	return response, err
 }
 
-func (s *service) handleBackupChunk(ctx context.Context, incoming *request) (any, error) {
+func (s *jobService) handleBackupChunk(ctx context.Context, incoming *request) (any, error) {
 	sinceToken, sinceErr := incoming.getRequiredToken("since", backupAdvice)
 	snapshotToken, snapshotErr := incoming.getToken("snapshot", backupAdvice)
 	if err := cmp.Or(sinceErr, snapshotErr); err != nil {
@@ -116,7 +116,7 @@ func (r *request) getRestoredSnapshot() (client.Timestamp, error) {
 	return snapshot.Timestamp(), err
 }
 
-func (s *service) handleBeginRestore(ctx context.Context, incoming *request) (any, error) {
+func (s *jobService) handleBeginRestore(ctx context.Context, incoming *request) (any, error) {
 	backupID, backupErr := incoming.getBackupID()
 	snapshot, snapshotErr := incoming.getRestoredSnapshot()
 	schemaVersion, schemaErr := incoming.getRequired("schema_version")
@@ -131,7 +131,7 @@ func (s *service) handleBeginRestore(ctx context.Context, incoming *request) (an
 	return struct{}{}, s.runRestoreStep(ctx, incoming, backupID, func(operator *admin.Client) error { return operator.BeginRestore(ctx, options) })
 }
 
-func (s *service) handleRestoreChunk(ctx context.Context, incoming *request) (any, error) {
+func (s *jobService) handleRestoreChunk(ctx context.Context, incoming *request) (any, error) {
 	backupID, backupErr := incoming.getBackupID()
 	startsShard, splitErr := incoming.getBool("split")
 	if err := cmp.Or(backupErr, splitErr); err != nil {
@@ -157,7 +157,7 @@ func readBackupBody(incoming *request) ([]byte, error) {
 	return content, nil
 }
 
-func (s *service) handleFinishRestore(ctx context.Context, incoming *request) (any, error) {
+func (s *jobService) handleFinishRestore(ctx context.Context, incoming *request) (any, error) {
 	backupID, err := incoming.getBackupID()
 	if err != nil {
 		return nil, err

@@ -27,7 +27,7 @@ type sharedBackupPlan struct {
 	ChainID string
 }
 
-func (s *service) handlePlanBackup(ctx context.Context, incoming *request) (any, error) {
+func (s *jobService) handlePlanBackup(ctx context.Context, incoming *request) (any, error) {
 	since, sinceErr := incoming.getToken("since", backupAdvice)
 	snapshot, snapshotErr := incoming.getToken("snapshot", backupAdvice)
 	minimum, minimumErr := incoming.getToken("min_snapshot", backupAdvice)
@@ -67,7 +67,7 @@ func (s *service) handlePlanBackup(ctx context.Context, incoming *request) (any,
 }
 
 // pinBackup fails if the changes after the base of an increment are no longer readable.
-func (s *service) pinBackup(ctx context.Context, incoming *request, since client.Timestamp) error {
+func (s *jobService) pinBackup(ctx context.Context, incoming *request, since client.Timestamp) error {
 	base, err := incoming.getBackupBase(since)
 	if s.cursorPins.extendJobPin(since); err != nil || base == 0 {
 		return err
@@ -86,7 +86,9 @@ func encodeBackupRange(rows client.Range) string {
 }
 
 // cutBackupShare cuts baseRange, or else the partition's share of a new plan.
-func (s *service) cutBackupShare(ctx context.Context, shared sharedBackupPlan, partition client.Partition, baseRange string) (api.BackupPlan, error) {
+func (s *jobService) cutBackupShare(
+	ctx context.Context, shared sharedBackupPlan, partition client.Partition, baseRange string,
+) (api.BackupPlan, error) {
 	response := api.BackupPlan{Since: shared.Since, Snapshot: shared.Snapshot, IndexID: s.index.GetCreationTimestamp(), Segments: []api.Segment{}}
 	response.SchemaVersion = api.BackupSchemaVersion
 	cursor := api.BackupEnd
@@ -112,7 +114,7 @@ func (s *service) cutBackupShare(ctx context.Context, shared sharedBackupPlan, p
 	return response, err
 }
 
-func (s *service) handleAddReceipt(ctx context.Context, incoming *request) (any, error) {
+func (s *jobService) handleAddReceipt(ctx context.Context, incoming *request) (any, error) {
 	const maxNameBytes, maxValueBytes = 1 << 10, 1 << 20
 	backupID, backupErr := incoming.getBackupID()
 	name, nameErr := incoming.getRequired("name")
@@ -128,7 +130,7 @@ func (s *service) handleAddReceipt(ctx context.Context, incoming *request) (any,
 	})
 }
 
-func (s *service) handleListReceipts(ctx context.Context, incoming *request) (any, error) {
+func (s *jobService) handleListReceipts(ctx context.Context, incoming *request) (any, error) {
 	backupID, err := incoming.getBackupID()
 	if err != nil {
 		return nil, err

@@ -33,15 +33,18 @@ func (r *request) getBlock() (block linkindex.Block, err error) {
 	return block, err
 }
 
-func (s *service) handleBlock(ctx context.Context, incoming *request) (any, error) {
+func (s *jobService) handleBlock(ctx context.Context, incoming *request) (any, error) {
 	return s.changeBlock(ctx, incoming, s.index.AddBlock, linkindex.BlockActive)
 }
 
-func (s *service) handleUnblock(ctx context.Context, incoming *request) (any, error) {
+func (s *jobService) handleUnblock(ctx context.Context, incoming *request) (any, error) {
 	return s.changeBlock(ctx, incoming, s.index.RemoveBlock, "")
 }
 
-func (s *service) changeBlock(ctx context.Context, incoming *request, applyChange func(context.Context, linkindex.Block) error, finalState linkindex.BlockState) (any, error) {
+func (s *jobService) changeBlock(
+	ctx context.Context, incoming *request, applyChange func(context.Context, linkindex.Block) error,
+	finalState linkindex.BlockState,
+) (any, error) {
 	block, err := incoming.getBlock()
 	if err != nil {
 		return nil, err
@@ -74,7 +77,7 @@ func convertBlock(block linkindex.Block) api.Block {
 	return api.Block{Kind: string(block.Kind), Pattern: block.Pattern}
 }
 
-func (s *service) handleBlocks(ctx context.Context, _ *request) (any, error) {
+func (s *jobService) handleBlocks(ctx context.Context, _ *request) (any, error) {
 	var blocks []linkindex.BlockStatus
 	snapshot, err := s.readViews(ctx, api.ReadOptions{Fresh: true}, func(reader client.Reader) (err error) {
 		blocks, err = linkindex.ListBlocks(ctx, reader)
@@ -87,7 +90,7 @@ func (s *service) handleBlocks(ctx context.Context, _ *request) (any, error) {
 	return response, err
 }
 
-func (s *service) handlePageBlocks(ctx context.Context, incoming *request) (any, error) {
+func (s *jobService) handlePageBlocks(ctx context.Context, incoming *request) (any, error) {
 	url, urlError := incoming.getURL()
 	options, optionsError := incoming.getReadOptions()
 	if err := cmp.Or(urlError, optionsError); err != nil {

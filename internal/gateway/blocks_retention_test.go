@@ -54,7 +54,9 @@ func TestBlockChangeAndExpiryOutlastTheRetention(t *testing.T) {
 				require.NoError(t, index.ConfigureRankingViews(ctx, true))
 				startWorker(t, cluster)
 				s := newService(ctx, ctx, clusterClient, index, 0, defaultIngestLimits, slog.New(slog.DiscardHandler))
-				handle := map[string]func(context.Context, *request) (any, error){"block": s.handleBlock, "unblock": s.handleUnblock, "expire": s.handleExpire}[name]
+				handle := map[string]func(context.Context, *request) (any, error){
+					"block": s.jobs.handleBlock, "unblock": s.jobs.handleUnblock, "expire": s.jobs.handleExpire,
+				}[name]
 				for delayedCount := int64(1); ; delayedCount++ {
 					domain := fmt.Sprintf("a%d.com", delayedCount)
 					version, err := linkindex.NewVersion(&crawl.Change{URL: targetURL + domain, FetchedAt: time.Unix(1, 0), Kind: crawl.KindLive, Links: []crawl.Link{{URL: "http://" + domain + "/"}}})

@@ -32,7 +32,7 @@ const (
 // changeStream is one response of the change feed. It shares nothing with other
 // streams, and the stores know nothing of it between two reads.
 type changeStream struct {
-	*service
+	*streamService
 	options api.ChangeOptions
 	query   linkindex.ChangeQuery
 	output  *streamWriter
@@ -51,12 +51,15 @@ type changeStream struct {
 	writeBudget time.Duration
 }
 
-func (s *service) handleChanges(ctx context.Context, incoming *request) (any, error) {
+func (s *streamService) handleChanges(ctx context.Context, incoming *request) (any, error) {
 	options, err := s.getChangeOptions(ctx, incoming)
 	if err != nil {
 		return nil, err
 	}
-	stream := &changeStream{service: s, options: options, output: incoming.newStreamWriter(api.FormatJSONLines), query: buildChangeQuery(options), releasePin: func() {}}
+	stream := &changeStream{
+		streamService: s, options: options, output: incoming.newStreamWriter(api.FormatJSONLines),
+		query: buildChangeQuery(options), releasePin: func() {},
+	}
 	stream.memoryShare = s.readMemory.getShare(incoming)
 	defer func() { stream.releasePin() }()
 	if err := stream.query.Validate(); err != nil {

@@ -14,7 +14,9 @@ import (
 )
 
 // getFeedPosition returns the token of parameter name, or one for the time of parameter name_time.
-func (s *service) getFeedPosition(ctx context.Context, incoming *request, name, advice string) (client.Token, error) {
+func (s *streamService) getFeedPosition(
+	ctx context.Context, incoming *request, name, advice string,
+) (client.Token, error) {
 	timeName := name + "_time"
 	if !incoming.parameters.Has(timeName) {
 		return incoming.getSnapshotToken(name, advice)
@@ -44,7 +46,9 @@ func (s *service) getFeedPosition(ctx context.Context, incoming *request, name, 
 	return incoming.limitToken(snapshot.Token()), nil
 }
 
-func (s *service) getChangeOptions(ctx context.Context, incoming *request) (options api.ChangeOptions, err error) {
+func (s *streamService) getChangeOptions(
+	ctx context.Context, incoming *request,
+) (options api.ChangeOptions, err error) {
 	parameters := incoming.parameters
 	if err := s.parseChangeFilter(ctx, incoming, &options); err != nil {
 		return options, err
@@ -75,7 +79,9 @@ func (s *service) getChangeOptions(ctx context.Context, incoming *request) (opti
 }
 
 // parseChangeFilter sets the views, the partition, and the normalized domain or URL prefix.
-func (s *service) parseChangeFilter(ctx context.Context, incoming *request, options *api.ChangeOptions) (err error) {
+func (s *streamService) parseChangeFilter(
+	ctx context.Context, incoming *request, options *api.ChangeOptions,
+) (err error) {
 	parameters := incoming.parameters
 	options.Views = []string{api.FeedInlinks, api.FeedInlinkCounts, api.FeedClusters, api.FeedDomains}
 	filter, filterErr := s.getFilter(ctx, incoming)

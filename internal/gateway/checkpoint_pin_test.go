@@ -29,7 +29,7 @@ func TestSnapshotIsPinnedWhileItsCheckpointCommits(t *testing.T) {
 			return release, err
 		},
 		"feed": func(ctx context.Context, s *service) (func(), error) {
-			stream := &changeStream{service: s, releasePin: func() {}}
+			stream := &changeStream{streamService: &s.streams, releasePin: func() {}}
 			_, err := stream.openFirstBatch(ctx)
 			return stream.releasePin, err
 		},

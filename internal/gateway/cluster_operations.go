@@ -32,15 +32,15 @@ func reportBuild(router *routing.Router, name string, address net.Addr) {
 	rpc.Repeat(ctx, timing.GatewayReportInterval, sendReport)
 }
 
-func (s *service) handleUpgradeStatus(ctx context.Context, _ *request) (any, error) {
+func (s *adminService) handleUpgradeStatus(ctx context.Context, _ *request) (any, error) {
 	return admin.New(s.cluster).GetUpgradeStatus(ctx)
 }
 
-func (s *service) handleFinalizeUpgrade(ctx context.Context, _ *request) (any, error) {
+func (s *adminService) handleFinalizeUpgrade(ctx context.Context, _ *request) (any, error) {
 	return admin.New(s.cluster).FinalizeUpgrade(ctx)
 }
 
-func (s *service) handleSetMaintenance(ctx context.Context, incoming *request) (any, error) {
+func (s *adminService) handleSetMaintenance(ctx context.Context, incoming *request) (any, error) {
 	failureDomain, err := incoming.getRequired("failure_domain")
 	if err != nil {
 		return nil, err
@@ -53,12 +53,12 @@ func (s *service) handleSetMaintenance(ctx context.Context, incoming *request) (
 	return api.MaintenanceResponse{Windows: windows}, err
 }
 
-func (s *service) handleMaintenanceWindows(ctx context.Context, _ *request) (any, error) {
+func (s *adminService) handleMaintenanceWindows(ctx context.Context, _ *request) (any, error) {
 	windows, err := admin.New(s.cluster).ListMaintenanceWindows(ctx)
 	return api.MaintenanceResponse{Windows: windows}, err
 }
 
-func (s *service) handleEvents(ctx context.Context, incoming *request) (any, error) {
+func (s *adminService) handleEvents(ctx context.Context, incoming *request) (any, error) {
 	limit, err := incoming.getInteger("limit", math.MaxInt32, 1, math.MaxInt32)
 	if err != nil {
 		return nil, err

@@ -39,7 +39,7 @@ func (r *request) getExpiry() (expiry linkindex.Expiry, err error) {
 	return expiry, err
 }
 
-func (s *service) handleExpire(ctx context.Context, incoming *request) (any, error) {
+func (s *jobService) handleExpire(ctx context.Context, incoming *request) (any, error) {
 	expiry, err := incoming.getExpiry()
 	if err == nil {
 		err = s.index.CheckCommitLimit(ctx, expiry.CommittedThrough)

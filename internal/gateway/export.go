@@ -18,7 +18,7 @@ import (
 	"github.com/cutwater/cutwater/scheduler"
 )
 
-func (s *service) handlePlanExport(ctx context.Context, incoming *request) (any, error) {
+func (s *streamService) handlePlanExport(ctx context.Context, incoming *request) (any, error) {
 	filter, filterErr := s.getFilter(ctx, incoming)
 	// The selection below reports an invalid parameter files.
 	selectedFiles, _ := incoming.selectExportFiles(cmp.Or(api.ExportFormat(incoming.parameters.Get("format")), api.FormatJSONLines), filter, nil)
@@ -58,7 +58,7 @@ func (s *service) handlePlanExport(ctx context.Context, incoming *request) (any,
 	return api.ExportPlan{Files: files, Snapshot: s.describeSnapshot(snapshot.Token()), RankingStatus: ranking}, err
 }
 
-func (s *service) handleClaimSegment(ctx context.Context, incoming *request) (any, error) {
+func (s *streamService) handleClaimSegment(ctx context.Context, incoming *request) (any, error) {
 	fileName := incoming.parameters.Get("file")
 	filter, filterErr := s.getFilter(ctx, incoming)
 	options, optionsErr := incoming.getReadOptions()
@@ -110,7 +110,7 @@ func (r *request) selectExportFiles(format api.ExportFormat, filter linkindex.Fi
 	return slices.DeleteFunc(fileNames, func(fileName string) bool { return !isSelected[fileName] }), nil
 }
 
-func (s *service) handleExport(ctx context.Context, incoming *request) (any, error) {
+func (s *streamService) handleExport(ctx context.Context, incoming *request) (any, error) {
 	fileName := incoming.PathValue("file")
 	file := export.FindFile(fileName)
 	if file == nil {

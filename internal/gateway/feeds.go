@@ -23,7 +23,7 @@ func checkFeedScope(incoming *request) error {
 }
 
 // newFeedWriter returns the client for the change that incoming requests.
-func (s *service) newFeedWriter(incoming *request) (*admin.Client, error) {
+func (s *streamService) newFeedWriter(incoming *request) (*admin.Client, error) {
 	var callTimestamp client.Timestamp
 	if text := incoming.Header.Get(api.HeaderCallTimestamp); text != "" {
 		var err error
@@ -34,7 +34,7 @@ func (s *service) newFeedWriter(incoming *request) (*admin.Client, error) {
 	return admin.New(s.cluster).WithFeedCallTimestamp(callTimestamp), checkFeedScope(incoming)
 }
 
-func (s *service) handleCreateFeed(ctx context.Context, incoming *request) (any, error) {
+func (s *streamService) handleCreateFeed(ctx context.Context, incoming *request) (any, error) {
 	maxLag, lagErr := incoming.getDuration("max_lag", 0)
 	checkpoint, checkpointErr := incoming.getSnapshotToken(api.ParameterCheckpoint, feedAdvice)
 	writer, writerErr := s.newFeedWriter(incoming)
@@ -51,7 +51,7 @@ func (s *service) handleCreateFeed(ctx context.Context, incoming *request) (any,
 	return writer.CreateFeedAt(ctx, incoming.parameters.Get("name"), maxLag, snapshot)
 }
 
-func (s *service) handleAcknowledgeFeed(ctx context.Context, incoming *request) (any, error) {
+func (s *streamService) handleAcknowledgeFeed(ctx context.Context, incoming *request) (any, error) {
 	_, requiredErr := incoming.getRequired(api.ParameterCheckpoint)
 	checkpoint, err := incoming.parseSnapshotToken(api.ParameterCheckpoint)
 	writer, writerErr := s.newFeedWriter(incoming)
@@ -65,7 +65,7 @@ func (s *service) handleAcknowledgeFeed(ctx context.Context, incoming *request) 
 	return writer.AcknowledgeFeed(ctx, incoming.parameters.Get("name"), checkpoint)
 }
 
-func (s *service) handleDeleteFeed(ctx context.Context, incoming *request) (any, error) {
+func (s *streamService) handleDeleteFeed(ctx context.Context, incoming *request) (any, error) {
 	writer, err := s.newFeedWriter(incoming)
 	if err != nil {
 		return nil, err
@@ -74,7 +74,7 @@ func (s *service) handleDeleteFeed(ctx context.Context, incoming *request) (any,
 	return api.FeedsResponse{Feeds: feeds}, err
 }
 
-func (s *service) handleListFeeds(ctx context.Context, _ *request) (any, error) {
+func (s *streamService) handleListFeeds(ctx context.Context, _ *request) (any, error) {
 	callTimestamp, err := s.cluster.AllocateTimestamp(ctx)
 	if err != nil {
 		return nil, err
@@ -84,7 +84,7 @@ func (s *service) handleListFeeds(ctx context.Context, _ *request) (any, error) 
 }
 
 // getFeedStart returns the token that parameter feed, since or since_time selects, or zero.
-func (s *service) getFeedStart(ctx context.Context, incoming *request) (client.Token, error) {
+func (s *streamService) getFeedStart(ctx context.Context, incoming *request) (client.Token, error) {
 	if !incoming.parameters.Has("feed") {
 		return s.getFeedPosition(ctx, incoming, "since", feedAdvice)
 	}

@@ -45,7 +45,7 @@ func readCell(ctx context.Context, s *service, key client.Key) (client.Timestamp
 }
 
 func blockDomain(ctx context.Context, t *testing.T, s *service) {
-	_, err := s.handleBlock(ctx, &request{parameters: url.Values{"domain": {"spam.com"}}})
+	_, err := s.jobs.handleBlock(ctx, &request{parameters: url.Values{"domain": {"spam.com"}}})
 	require.NoError(t, err)
 }
 
@@ -75,7 +75,8 @@ func TestRestartedGatewayReadsAtOrAboveSnapshotOfWait(t *testing.T) {
 func TestExpiryRaisesFloorOnlyToItsDeletions(t *testing.T) {
 	runFloorTest(t, func(ctx context.Context, t *testing.T, cluster *clustertest.Cluster, s *service) {
 		expirePages := func() []string {
-			response, err := s.handleExpire(ctx, &request{parameters: url.Values{"not_seen_since": {"1990-01-01T00:00:00Z"}}})
+			parameters := url.Values{"not_seen_since": {"1990-01-01T00:00:00Z"}}
+			response, err := s.jobs.handleExpire(ctx, &request{parameters: parameters})
 			require.NoError(t, err)
 			return response.(api.ExpireResponse).Expired
 		}
@@ -113,7 +114,9 @@ func TestDefaultQueryWaitsForNoLockThatIsOlderThanBlock(t *testing.T) {
 				lockContext, abandonLock := context.WithCancel(ctx)
 				defer abandonLock()
 				holdUndecidedLock(lockContext, t, cluster, lockedViewKey)
-				handle := map[string]func(context.Context, *request) (any, error){"block": s.handleBlock, "unblock": s.handleUnblock, "expire": s.handleExpire}[name]
+				handle := map[string]func(context.Context, *request) (any, error){
+					"block": s.jobs.handleBlock, "unblock": s.jobs.handleUnblock, "expire": s.jobs.handleExpire,
+				}[name]
 				result := make(chan error, 1)
 				go func() {
 					_, err := handle(ctx, &request{parameters: parameters})

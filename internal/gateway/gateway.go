@@ -122,7 +122,7 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 	group.Go(func() error {
 		clientConfig := client.Config{Coordinators: config.Coordinators, DialOptions: config.DialOptions}
 		err := client.RunWithClient(requestContext, clientConfig, func(ctx context.Context, cluster *client.Client) error {
-			current.Store(&service{cluster: cluster, logger: logger})
+			current.Store(newUnopenedService(cluster, logger))
 			go reportBuild(sealed.GetContent(cluster).GetRouter(), config.Name, listener.Addr())
 			startServer()
 			return current.serveCluster(ctx, running, cluster, limits, !config.OmitsRankingViews, logger)

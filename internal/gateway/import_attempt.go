@@ -17,7 +17,9 @@ func (r *request) getImportAttempt() (admin.ImportAttempt, error) {
 }
 
 // runRestoreStep is admin.Client.RunImportStep for the attempt of incoming.
-func (s *service) runRestoreStep(ctx context.Context, incoming *request, backupID string, step func(*admin.Client) error) error {
+func (s *jobService) runRestoreStep(
+	ctx context.Context, incoming *request, backupID string, step func(*admin.Client) error,
+) error {
 	attempt, err := incoming.getImportAttempt()
 	if err != nil {
 		return err
@@ -26,7 +28,9 @@ func (s *service) runRestoreStep(ctx context.Context, incoming *request, backupI
 }
 
 // runRestoreWrite is runRestoreStep for a step that relies on chunks which may have no receipt.
-func (s *service) runRestoreWrite(ctx context.Context, incoming *request, backupID string, write func(*admin.Client) error) error {
+func (s *jobService) runRestoreWrite(
+	ctx context.Context, incoming *request, backupID string, write func(*admin.Client) error,
+) error {
 	return s.runRestoreStep(ctx, incoming, backupID, func(operator *admin.Client) error {
 		if err := operator.CheckUnrecordedImports(); err != nil {
 			return err

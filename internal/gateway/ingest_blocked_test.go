@@ -33,7 +33,7 @@ func TestIngestWithCheckpointSkipsOrReportsBlockedPage(t *testing.T) {
 		}
 		blockDomain(ctx, t, blockingService)
 		require.EqualValues(t, 1, ingestPage("https://spam.com/").SkippedByReason[api.SkipBlocked], "without a cached list")
-		_, err := blockingService.handleBlock(ctx, &request{parameters: url.Values{"domain": {"later.com"}}})
+		_, err := blockingService.jobs.handleBlock(ctx, &request{parameters: url.Values{"domain": {"later.com"}}})
 		require.NoError(t, err)
 		require.EqualValues(t, 1, ingestPage("https://later.com/").SkippedByReason[api.SkipBlocked], "with an outdated list")
 		require.False(t, ingestPage("https://a.com/").BlocksUnchecked)

@@ -21,7 +21,7 @@ const (
 )
 
 // runLoadStep is linkindex.InitialLoad.RunStep for the partition and the attempt of incoming.
-func (s *service) runLoadStep(ctx context.Context, incoming *request, step func(linkindex.InitialLoad) error) error {
+func (s *jobService) runLoadStep(ctx context.Context, incoming *request, step func(linkindex.InitialLoad) error) error {
 	partition, partitionErr := incoming.getPartition()
 	attempt, attemptErr := incoming.getImportAttempt()
 	if err := cmp.Or(partitionErr, attemptErr); err != nil {
@@ -39,7 +39,7 @@ func convertLoadError(err error) error {
 }
 
 // waitForMemory is reserveMemory for a request that waits instead of failing.
-func (s *service) waitForMemory(ctx context.Context, byteCount int64) (release func(), _ error) {
+func (s *jobService) waitForMemory(ctx context.Context, byteCount int64) (release func(), _ error) {
 	byteCount = min(byteCount, s.limits.maxReservedBytes)
 	waitContext, cancel := context.WithTimeout(ctx, ingest.BulkWaitTimeout)
 	defer cancel()
@@ -51,7 +51,7 @@ func (s *service) waitForMemory(ctx context.Context, byteCount int64) (release f
 	return func() { s.readMemory.total.Release(byteCount) }, nil
 }
 
-func (s *service) handleAdvanceLoad(ctx context.Context, incoming *request) (any, error) {
+func (s *jobService) handleAdvanceLoad(ctx context.Context, incoming *request) (any, error) {
 	inputID := incoming.parameters.Get("input_id")
 	if len(inputID) > maxInputIDBytes {
 		return nil, newInvalidRequestError("parameter input_id has %d bytes; the limit is %d", len(inputID), maxInputIDBytes)
@@ -79,7 +79,7 @@ func (s *service) handleAdvanceLoad(ctx context.Context, incoming *request) (any
 	return response, err
 }
 
-func (s *service) handleLoadPages(ctx context.Context, incoming *request) (any, error) {
+func (s *jobService) handleLoadPages(ctx context.Context, incoming *request) (any, error) {
 	// The versions, their write buffer and its encoding each take about half of the lines.
 	memoryBytes := int64(3 * ingest.MaxPageBatchBytes)
 	if incoming.ContentLength >= 0 {
@@ -101,7 +101,7 @@ func (s *service) handleLoadPages(ctx context.Context, incoming *request) (any, 
 	})
 }
 
-func (s *service) handleDeriveViews(ctx context.Context, incoming *request) (any, error) {
+func (s *jobService) handleDeriveViews(ctx context.Context, incoming *request) (any, error) {
 	body, err := readBackupBody(incoming)
 	if err != nil {
 		return nil, err

@@ -12,7 +12,7 @@ import (
 
 type inlinkFilter linkindex.InlinkFilter
 
-func (s *service) getInlinkFilter(ctx context.Context, r *request) (inlinkFilter, error) {
+func (s *queryService) getInlinkFilter(ctx context.Context, r *request) (inlinkFilter, error) {
 	isExternal, externalErr := r.getBool("external")
 	domain, domainErr := s.getDomainFilter(ctx, r, "source_domain")
 	maxPerDomain, limitErr := r.getInteger("per_domain", 0, 1, api.MaxListLimit)

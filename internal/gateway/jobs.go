@@ -13,12 +13,12 @@ import (
 // maxJobReportBytes bounds what the holder of a read token can make the cluster store for one job.
 const maxJobReportBytes = 512
 
-func (s *service) handleJobs(ctx context.Context, _ *request) (any, error) {
+func (s *jobService) handleJobs(ctx context.Context, _ *request) (any, error) {
 	jobs, err := linkindex.NewScheduler(s.cluster).ListProgress(ctx)
 	return api.JobsResponse{Jobs: append([]scheduler.Progress{}, jobs...)}, err
 }
 
-func (s *service) handleJobReport(ctx context.Context, incoming *request) (any, error) {
+func (s *jobService) handleJobReport(ctx context.Context, incoming *request) (any, error) {
 	reportID, err := incoming.getRequired("id")
 	if err != nil {
 		return nil, err

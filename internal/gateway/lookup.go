@@ -35,7 +35,7 @@ type lookup struct {
 	results []*api.LookupResult
 }
 
-func (s *service) handleLookup(ctx context.Context, incoming *request) (any, error) {
+func (s *queryService) handleLookup(ctx context.Context, incoming *request) (any, error) {
 	options, optionsErr := incoming.getReadOptions()
 	followsRedirects, redirectsErr := incoming.getBool(followRedirectsParameter)
 	if err := cmp.Or(optionsErr, redirectsErr); err != nil {
@@ -83,7 +83,9 @@ func (s *service) handleLookup(ctx context.Context, incoming *request) (any, err
 }
 
 // readLookup depends on the ranking views only if query has a view that includes them.
-func (s *service) readLookup(ctx context.Context, query *lookup, options api.ReadOptions) (api.Snapshot, api.RankingStatus, error) {
+func (s *queryService) readLookup(
+	ctx context.Context, query *lookup, options api.ReadOptions,
+) (api.Snapshot, api.RankingStatus, error) {
 	read := func(reader client.Reader, hasRankingViews bool) error {
 		return query.readResults(ctx, reader, s.index, hasRankingViews)
 	}

@@ -22,7 +22,7 @@ const (
 
 // readLookupBody reserves memory as the body arrives, for the copies that it will have:
 // as read, escaped, buffered, decoded, normalized, as keys, and in the response.
-func (s *service) readLookupBody(incoming *request, reader io.Reader) (string, error) {
+func (s *queryService) readLookupBody(incoming *request, reader io.Reader) (string, error) {
 	const copyCount = 8
 	var content strings.Builder
 	for {
@@ -36,7 +36,7 @@ func (s *service) readLookupBody(incoming *request, reader io.Reader) (string, e
 	}
 }
 
-func (s *service) decodeLookupBody(ctx context.Context, incoming *request) (body api.LookupRequest, err error) {
+func (s *queryService) decodeLookupBody(ctx context.Context, incoming *request) (body api.LookupRequest, err error) {
 	if err := incoming.checkContentEncoding(); err != nil {
 		return body, err
 	}

@@ -50,7 +50,7 @@ func (l *ingestLimits) getLargePageBytes() int64 { return l.maxReservedBytes / 2
 
 // reservePage is the linkindex.PageReserver of exports and feeds. It waits, since a refusal would cut their responses.
 // A reservation has at most half of the pool, so that one slow client cannot block all others.
-func (s *service) reservePage(ctx context.Context, pageBytes int64) (release func(), _ error) {
+func (s *streamService) reservePage(ctx context.Context, pageBytes int64) (release func(), _ error) {
 	byteCount := min(readCopyCount*pageBytes, s.limits.getLargePageBytes()/2)
 	if s.largePageMemory.Acquire(ctx, byteCount) != nil {
 		return nil, context.Cause(ctx)
@@ -60,7 +60,7 @@ func (s *service) reservePage(ctx context.Context, pageBytes int64) (release fun
 
 // newExportPageReserver returns reservePage for the concurrent scans of one export. They hold one
 // reservation at a time, since each lasts until the client has received its page.
-func (s *service) newExportPageReserver() linkindex.PageReserver {
+func (s *streamService) newExportPageReserver() linkindex.PageReserver {
 	exportSlot := semaphore.NewWeighted(1)
 	return func(ctx context.Context, pageBytes int64) (func(), error) {
 		if exportSlot.Acquire(ctx, 1) != nil {

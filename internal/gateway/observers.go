@@ -10,7 +10,7 @@ import (
 	"github.com/cutwater/cutwater/linkindex"
 )
 
-func (s *service) handleObservers(ctx context.Context, _ *request) (any, error) {
+func (s *adminService) handleObservers(ctx context.Context, _ *request) (any, error) {
 	observers, err := s.listObservers(ctx)
 	return api.ObserversResponse{Observers: observers}, err
 }
@@ -22,7 +22,7 @@ func countBacklog(unblockedCount, blockedCount, quarantinedCount int) int {
 }
 
 // listObservers returns the progress of every observer but excludedNames.
-func (s *service) listObservers(ctx context.Context, excludedNames ...string) ([]api.ObserverStatus, error) {
+func (s *adminService) listObservers(ctx context.Context, excludedNames ...string) ([]api.ObserverStatus, error) {
 	subscriptions, err := s.cluster.ListSubscriptions(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("list observers: %w", err)
@@ -56,7 +56,7 @@ func getBlockedCause(rows []client.BlockedRow) string {
 	return rows[max(slices.IndexFunc(rows, func(row client.BlockedRow) bool { return row.Quarantined }), 0)].Cause
 }
 
-func (s *service) handleRemoveObserver(ctx context.Context, incoming *request) (any, error) {
+func (s *adminService) handleRemoveObserver(ctx context.Context, incoming *request) (any, error) {
 	name, err := incoming.getBytes("name")
 	switch {
 	case err != nil:

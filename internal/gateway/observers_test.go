@@ -13,7 +13,8 @@ import (
 // Failure: the repetition of a request whose response was lost gets status 400.
 func TestRemovalOfObserverIsSafeToRepeat(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		s := &service{cluster: clustertest.Start(t, clustertest.Options{Network: new(memnet.Network)}).NewClient()}
+		cluster := clustertest.Start(t, clustertest.Options{Network: new(memnet.Network)}).NewClient()
+		s := &newUnopenedService(cluster, nil).admin
 		removeObserver := func(name string) error {
 			_, err := s.handleRemoveObserver(t.Context(), &request{parameters: map[string][]string{"name": {name}}})
 			return err

@@ -23,11 +23,11 @@ const (
 	maxTimestampLead = time.Second
 )
 
-func (s *service) handleStatus(ctx context.Context, _ *request) (any, error) {
+func (s *adminService) handleStatus(ctx context.Context, _ *request) (any, error) {
 	return s.readStatus(ctx)
 }
 
-func (s *service) readStatus(ctx context.Context) (*api.StatusResponse, error) {
+func (s *adminService) readStatus(ctx context.Context) (*api.StatusResponse, error) {
 	response := &api.StatusResponse{Ingest: s.getIngestStatus(), Usage: admin.ReadProcessUsage()}
 	var group sync.WaitGroup
 	group.Go(func() {
@@ -75,7 +75,7 @@ func (s *service) readStatus(ctx context.Context) (*api.StatusResponse, error) {
 	return response, nil
 }
 
-func (s *service) getIndexStatus(ctx context.Context) (*api.IndexStatus, error) {
+func (s *adminService) getIndexStatus(ctx context.Context) (*api.IndexStatus, error) {
 	if !s.isOpen() {
 		return nil, errIndexNotOpen
 	}
@@ -101,7 +101,7 @@ func (s *service) getIndexStatus(ctx context.Context) (*api.IndexStatus, error) 
 	}, nil
 }
 
-func (s *service) handleDrain(ctx context.Context, incoming *request) (any, error) {
+func (s *adminService) handleDrain(ctx context.Context, incoming *request) (any, error) {
 	isDryRun, err := incoming.getBool("dry_run")
 	if err != nil {
 		return nil, err
@@ -117,11 +117,13 @@ func (s *service) handleDrain(ctx context.Context, incoming *request) (any, erro
 	return response, err
 }
 
-func (s *service) handleDeclareLost(ctx context.Context, incoming *request) (any, error) {
+func (s *adminService) handleDeclareLost(ctx context.Context, incoming *request) (any, error) {
 	return s.runStoreCommand(ctx, incoming, admin.New(s.cluster).DeclareLost)
 }
 
-func (s *service) runStoreCommand(ctx context.Context, incoming *request, command func(context.Context, string) error) (any, error) {
+func (s *adminService) runStoreCommand(
+	ctx context.Context, incoming *request, command func(context.Context, string) error,
+) (any, error) {
 	storeName, err := incoming.getRequired("store")
 	if err != nil {
 		return nil, err

@@ -29,7 +29,7 @@ var compareShardsByOrder = map[string]func(first, second *api.ShardOverview) int
 	"locks": func(first, second *api.ShardOverview) int { return cmp.Compare(second.LockCount, first.LockCount) },
 }
 
-func (s *service) handleOverview(ctx context.Context, incoming *request) (any, error) {
+func (s *adminService) handleOverview(ctx context.Context, incoming *request) (any, error) {
 	since, err := incoming.getInteger("since_ms", 0, 0, math.MaxInt64)
 	if err != nil {
 		return nil, err
@@ -44,7 +44,7 @@ func (s *service) handleOverview(ctx context.Context, incoming *request) (any, e
 	return response, nil
 }
 
-func (s *service) handleShards(ctx context.Context, incoming *request) (any, error) {
+func (s *adminService) handleShards(ctx context.Context, incoming *request) (any, error) {
 	order, err := incoming.getChoice("order", slices.Sorted(maps.Keys(compareShardsByOrder)))
 	if err != nil {
 		return nil, err

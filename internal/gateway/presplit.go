@@ -16,11 +16,11 @@ func sendForecast(ctx context.Context, forecast *admin.Forecast) (any, error) {
 	return api.PresplitStatus(status), err
 }
 
-func (s *service) handlePlanPresplit(ctx context.Context, _ *request) (any, error) {
+func (s *jobService) handlePlanPresplit(ctx context.Context, _ *request) (any, error) {
 	return sendForecast(ctx, admin.New(s.cluster).NewForecast())
 }
 
-func (s *service) handlePresplitSample(ctx context.Context, incoming *request) (any, error) {
+func (s *jobService) handlePresplitSample(ctx context.Context, incoming *request) (any, error) {
 	if incoming.ContentLength < 0 || incoming.ContentLength > api.MaxSampleBytes {
 		return nil, newInvalidRequestError("a sample needs a Content-Length of at most %d bytes", api.MaxSampleBytes)
 	}

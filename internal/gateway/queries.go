@@ -10,7 +10,7 @@ import (
 	"github.com/cutwater/cutwater/linkindex"
 )
 
-func (s *service) handleCount(ctx context.Context, incoming *request) (any, error) {
+func (s *queryService) handleCount(ctx context.Context, incoming *request) (any, error) {
 	target, err := incoming.getURL()
 	if err != nil {
 		return nil, err
@@ -36,7 +36,7 @@ func (s *service) handleCount(ctx context.Context, incoming *request) (any, erro
 }
 
 // admitListQuery parses a request for one page of view, and reserves the memory of its items.
-func (s *service) admitListQuery(incoming *request, view string) (listQuery, error) {
+func (s *queryService) admitListQuery(incoming *request, view string) (listQuery, error) {
 	url, err := incoming.getURL()
 	if err != nil {
 		return listQuery{}, err
@@ -45,7 +45,7 @@ func (s *service) admitListQuery(incoming *request, view string) (listQuery, err
 }
 
 // admitListOf is admitListQuery for subject in place of the parameter url.
-func (s *service) admitListOf(incoming *request, view, subject string) (listQuery, error) {
+func (s *queryService) admitListOf(incoming *request, view, subject string) (listQuery, error) {
 	query, err := incoming.getListQuery(view, subject)
 	if err != nil {
 		return query, err
@@ -54,7 +54,7 @@ func (s *service) admitListOf(incoming *request, view, subject string) (listQuer
 	return query, s.reserveMemory(incoming, int64(query.limit)*listItemBytes)
 }
 
-func (s *service) handleInlinks(ctx context.Context, incoming *request) (any, error) {
+func (s *queryService) handleInlinks(ctx context.Context, incoming *request) (any, error) {
 	filter, filterErr := s.getInlinkFilter(ctx, incoming)
 	followsRedirects, redirectsErr := incoming.getBool(followRedirectsParameter)
 	if err := cmp.Or(filterErr, redirectsErr); err != nil {
@@ -107,7 +107,7 @@ func paginateInlinks(list *api.InlinkList, query listQuery, snapshot api.Snapsho
 	}
 }
 
-func (s *service) handleDuplicates(ctx context.Context, incoming *request) (any, error) {
+func (s *queryService) handleDuplicates(ctx context.Context, incoming *request) (any, error) {
 	query, err := s.admitListQuery(incoming, api.ViewDuplicates)
 	if err != nil {
 		return nil, err
@@ -183,7 +183,7 @@ func paginateMembers(cluster *api.Cluster, query listQuery, snapshot api.Snapsho
 	}
 }
 
-func (s *service) handleDomain(ctx context.Context, incoming *request) (any, error) {
+func (s *queryService) handleDomain(ctx context.Context, incoming *request) (any, error) {
 	host, err := incoming.getHost("name")
 	if err != nil {
 		return nil, err
@@ -203,7 +203,7 @@ func (s *service) handleDomain(ctx context.Context, incoming *request) (any, err
 	return api.DomainResponse{RankedDomain: domains[0], Snapshot: snapshot, RankingStatus: ranking}, nil
 }
 
-func (s *service) handlePage(ctx context.Context, incoming *request) (any, error) {
+func (s *queryService) handlePage(ctx context.Context, incoming *request) (any, error) {
 	url, err := incoming.getURL()
 	if err != nil {
 		return nil, err

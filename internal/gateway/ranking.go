@@ -51,7 +51,7 @@ func readDomains(ctx context.Context, reader client.Reader, names []string, hasR
 	return convertItems(domains, convertRankedDomain), err
 }
 
-func (s *service) handleFeatures(ctx context.Context, incoming *request) (any, error) {
+func (s *queryService) handleFeatures(ctx context.Context, incoming *request) (any, error) {
 	target, urlErr := incoming.getURL()
 	options, optionsErr := incoming.getReadOptions()
 	consolidates, consolidateErr := incoming.getBool("consolidate")
@@ -77,7 +77,7 @@ func (s *service) handleFeatures(ctx context.Context, incoming *request) (any, e
 	return response, err
 }
 
-func (s *service) handleReferrers(ctx context.Context, incoming *request) (any, error) {
+func (s *queryService) handleReferrers(ctx context.Context, incoming *request) (any, error) {
 	host, err := incoming.getHost("domain")
 	if err != nil {
 		return nil, err
@@ -106,7 +106,7 @@ func (s *service) handleReferrers(ctx context.Context, incoming *request) (any, 
 }
 
 // answerTopQuery answers a request for a ranked list, each item of which needs itemBytes of memory.
-func answerTopQuery[Item, Row any](ctx context.Context, s *service, incoming *request, itemBytes int64,
+func answerTopQuery[Item, Row any](ctx context.Context, s *queryService, incoming *request, itemBytes int64,
 	listItems func(ctx context.Context, reader client.Reader, limit int) ([]Item, error), convert func(Item) Row,
 ) (any, error) {
 	options, optionsErr := incoming.getReadOptions()
@@ -127,7 +127,7 @@ func answerTopQuery[Item, Row any](ctx context.Context, s *service, incoming *re
 	return response, err
 }
 
-func (s *service) handleTopURLs(ctx context.Context, incoming *request) (any, error) {
+func (s *queryService) handleTopURLs(ctx context.Context, incoming *request) (any, error) {
 	domain, domainErr := s.getDomainFilter(ctx, incoming, "domain")
 	state, stateErr := incoming.getChoice("state", []string{api.StateAbsent, api.StateGone})
 	if err := cmp.Or(domainErr, stateErr); err != nil {
@@ -139,10 +139,10 @@ func (s *service) handleTopURLs(ctx context.Context, incoming *request) (any, er
 	}, func(features linkindex.Features) linkindex.Features { return features })
 }
 
-func (s *service) handleTopDomains(ctx context.Context, incoming *request) (any, error) {
+func (s *queryService) handleTopDomains(ctx context.Context, incoming *request) (any, error) {
 	return answerTopQuery(ctx, s, incoming, listItemBytes, linkindex.ListTopDomains, convertRankedDomain)
 }
 
-func (s *service) handleTopClusters(ctx context.Context, incoming *request) (any, error) {
+func (s *queryService) handleTopClusters(ctx context.Context, incoming *request) (any, error) {
 	return answerTopQuery(ctx, s, incoming, listItemBytes, linkindex.ListTopClusters, func(cluster linkindex.Cluster) api.ClusterSummary { return api.ClusterSummary(cluster) })
 }

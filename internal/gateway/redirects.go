@@ -20,7 +20,7 @@ const (
 )
 
 // readRedirectTree returns the tree of target from getTree. read, unless it is nil, runs at the same snapshot.
-func (s *service) readRedirectTree(ctx context.Context, incoming *request, target string, options api.ReadOptions,
+func (s *queryService) readRedirectTree(ctx context.Context, incoming *request, target string, options api.ReadOptions,
 	getTree func(context.Context, client.Reader, string) (*linkindex.RedirectTree, error), read func(client.Reader, *linkindex.RedirectTree) error,
 ) (tree *linkindex.RedirectTree, snapshot api.Snapshot, err error) {
 	if err := s.reserveMemory(incoming, linkindex.MaxRedirectSources*listItemBytes); err != nil {
@@ -51,7 +51,7 @@ func summarizeRedirects(tree *linkindex.RedirectTree) *api.FollowedRedirects {
 	return &api.FollowedRedirects{SourceCount: len(tree.Sources), Truncated: tree.IsTruncated}
 }
 
-func (s *service) handleRedirects(ctx context.Context, incoming *request) (any, error) {
+func (s *queryService) handleRedirects(ctx context.Context, incoming *request) (any, error) {
 	url, urlErr := incoming.getURL()
 	options, optionsErr := incoming.getReadOptions()
 	if err := cmp.Or(urlErr, optionsErr); err != nil {
@@ -75,7 +75,9 @@ func (s *service) handleRedirects(ctx context.Context, incoming *request) (any, 
 	return response, nil
 }
 
-func (s *service) countRedirectedInlinks(ctx context.Context, incoming *request, target string, options api.ReadOptions) (any, error) {
+func (s *queryService) countRedirectedInlinks(
+	ctx context.Context, incoming *request, target string, options api.ReadOptions,
+) (any, error) {
 	tree, snapshot, err := s.readRedirectTree(ctx, incoming, target, options, s.index.GetUnblockedRedirectTree, nil)
 	if err != nil {
 		return nil, err
@@ -83,7 +85,7 @@ func (s *service) countRedirectedInlinks(ctx context.Context, incoming *request,
 	return api.CountResponse{Target: target, Count: tree.CountInlinks(), Redirects: summarizeRedirects(tree), Snapshot: snapshot}, nil
 }
 
-func (s *service) listRedirectedInlinks(ctx context.Context, incoming *request, filter inlinkFilter) (any, error) {
+func (s *queryService) listRedirectedInlinks(ctx context.Context, incoming *request, filter inlinkFilter) (any, error) {
 	query, err := s.admitListQuery(incoming, filter.qualifyView(redirectedInlinksView))
 	if err != nil {
 		return nil, err

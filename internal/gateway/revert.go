@@ -27,7 +27,7 @@ var divisionPattern = regexp.MustCompile(`^[^:]{1,128}:[^:]{1,64}$`)
 // revertStep runs the next step of a revert, and adds it to progress.
 type revertStep func(step linkindex.Revert, options api.RevertOptions, progress *revert.Progress) error
 
-func (s *service) handleRevert(ctx context.Context, incoming *request) (any, error) {
+func (s *jobService) handleRevert(ctx context.Context, incoming *request) (any, error) {
 	return s.continueRevert(ctx, incoming, func(step linkindex.Revert, options api.RevertOptions, progress *revert.Progress) error {
 		if options.To.IsZero() {
 			return nil
@@ -42,7 +42,7 @@ func (s *service) handleRevert(ctx context.Context, incoming *request) (any, err
 	})
 }
 
-func (s *service) handleRevertPages(ctx context.Context, incoming *request) (any, error) {
+func (s *jobService) handleRevertPages(ctx context.Context, incoming *request) (any, error) {
 	var body api.RevertPagesRequest
 	if err := json.Unmarshal(incoming.restoreBody, &body); err != nil {
 		return nil, newInvalidRequestError("request body is not the expected JSON: %v", err)
@@ -73,7 +73,9 @@ func (s *service) handleRevertPages(ctx context.Context, incoming *request) (any
 	})
 }
 
-func (s *service) getRevertOptions(ctx context.Context, incoming *request) (api.RevertOptions, linkindex.Filter, error) {
+func (s *jobService) getRevertOptions(
+	ctx context.Context, incoming *request,
+) (api.RevertOptions, linkindex.Filter, error) {
 	to, toErr := incoming.getSnapshotToken("to", revertAdvice)
 	start, startErr := incoming.getSnapshotToken("snapshot", revert.LossAdvice+"; otherwise run the revert again")
 	isDryRun, dryRunErr := incoming.getBool("dry_run")
@@ -107,7 +109,7 @@ func (s *service) getRevertOptions(ctx context.Context, incoming *request) (api.
 	return options, filter, err
 }
 
-func (s *service) continueRevert(ctx context.Context, incoming *request, runStep revertStep) (any, error) {
+func (s *jobService) continueRevert(ctx context.Context, incoming *request, runStep revertStep) (any, error) {
 	options, filter, err := s.getRevertOptions(ctx, incoming)
 	if err != nil {
 		return nil, err
@@ -159,7 +161,7 @@ func (s *service) continueRevert(ctx context.Context, incoming *request, runStep
 }
 
 // checkAncestor accepts zero, the ID of this index, and those of its recorded ancestors.
-func (s *service) checkAncestor(ctx context.Context, backupIndexID client.Timestamp) error {
+func (s *jobService) checkAncestor(ctx context.Context, backupIndexID client.Timestamp) error {
 	if backupIndexID == 0 {
 		return nil
 	}
@@ -171,7 +173,9 @@ func (s *service) checkAncestor(ctx context.Context, backupIndexID client.Timest
 	return err
 }
 
-func (s *service) runRevertStep(ctx context.Context, job *revert.Job, previous revert.Progress, options api.RevertOptions, runStep revertStep) (revert.Progress, error) {
+func (s *jobService) runRevertStep(
+	ctx context.Context, job *revert.Job, previous revert.Progress, options api.RevertOptions, runStep revertStep,
+) (revert.Progress, error) {
 	release, err := job.PinSnapshots(ctx, previous)
 	if err != nil {
 		return previous, err
@@ -200,7 +204,7 @@ func (s *service) runRevertStep(ctx context.Context, job *revert.Job, previous r
 }
 
 // finishRevert makes default queries show the revert.
-func (s *service) finishRevert(ctx context.Context, job *revert.Job) error {
+func (s *jobService) finishRevert(ctx context.Context, job *revert.Job) error {
 	now, err := s.cluster.AllocateTimestamp(ctx)
 	if err != nil {
 		return err

@@ -32,7 +32,7 @@ type scanQuery struct {
 	skipCount int
 }
 
-func (s *service) handleScan(ctx context.Context, incoming *request) (any, error) {
+func (s *queryService) handleScan(ctx context.Context, incoming *request) (any, error) {
 	query, err := incoming.getScanQuery()
 	if err != nil {
 		return nil, err
@@ -44,7 +44,7 @@ func (s *service) handleScan(ctx context.Context, incoming *request) (any, error
 	return response, err
 }
 
-func (s *service) readScanPage(ctx context.Context, query scanQuery) (*api.ScanResponse, error) {
+func (s *queryService) readScanPage(ctx context.Context, query scanQuery) (*api.ScanResponse, error) {
 	switch query.kind {
 	case api.ScanLocks:
 		return fillScanPage(query, api.Snapshot{}, s.cluster.ScanLocks(ctx, query.rows), func(lock client.Lock) (client.Key, api.ScanEntry) {
@@ -67,7 +67,9 @@ func (s *service) readScanPage(ctx context.Context, query scanQuery) (*api.ScanR
 	return response, err
 }
 
-func (s *service) scanSnapshot(ctx context.Context, snapshot *client.Snapshot, query scanQuery) (*api.ScanResponse, error) {
+func (s *queryService) scanSnapshot(
+	ctx context.Context, snapshot *client.Snapshot, query scanQuery,
+) (*api.ScanResponse, error) {
 	if query.kind == api.ScanCounters {
 		return fillScanPage(query, s.describeSnapshot(snapshot.Token()), snapshot.ScanCounters(ctx, query.rows), func(counter client.Counter) (client.Key, api.ScanEntry) {
 			return counter.Key, api.ScanEntry{Sums: counter.Values}

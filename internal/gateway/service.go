@@ -14,7 +14,8 @@ import (
 	"github.com/cutwater/cutwater/linkindex"
 )
 
-// service holds what the handlers use once the index is open.
+// service holds what all handlers share once the index is open: snapshots, tokens and memory. Each group of routes
+// has a service of its own, which embeds this one.
 type service struct {
 	cluster *client.Client
 	index   *linkindex.Index
@@ -28,34 +29,65 @@ type service struct {
 
 	limits           ingestLimits
 	ingest           *ingest.Handler
-	loadBatcher      loadBatcher
 	readMemory       *sharedSemaphore
-	largePageMemory  *semaphore.Weighted
 	reservationMutex sync.Mutex
-	feedMemory       *changefeed.Memory
 
 	cursorPins *cursorPins
-	sampler    sampler
 	// pendingEventCount counts the calls of recordEvent that wait for the coordinators.
 	pendingEventCount atomic.Int64
+
+	queries queryService
+	streams streamService
+	jobs    jobService
+	admin   adminService
+}
+
+// queryService answers the queries of the views, and scans.
+type queryService struct{ *service }
+
+// streamService serves exports and change feeds.
+type streamService struct {
+	*service
+	largePageMemory *semaphore.Weighted
+	feedMemory      *changefeed.Memory
+}
+
+// jobService runs the steps of whole-index work, such as backups, initial loads, blocks and verification.
+type jobService struct {
+	*service
+	loadBatcher loadBatcher
+}
+
+// adminService reports on the cluster, and passes operators' commands to it.
+type adminService struct {
+	*service
+	sampler sampler
+}
+
+// newUnopenedService returns a service without an index, for the routes that canServePath allows.
+func newUnopenedService(cluster *client.Client, logger *slog.Logger) *service {
+	s := &service{cluster: cluster, logger: logger}
+	s.admin.service = s
+	return s
 }
 
 // newService returns a service whose batches of pages run until ctx ends.
 func newService(ctx, running context.Context, cluster *client.Client, index *linkindex.Index, floor client.Timestamp, limits ingestLimits, logger *slog.Logger) *service {
 	s := &service{
-		cluster:         cluster,
-		index:           index,
-		logger:          logger,
-		cursorPins:      newCursorPins(ctx, cluster),
-		running:         running,
-		limits:          limits,
-		ingest:          ingest.NewHandler(ctx, cluster, index, limits.Limits),
-		readMemory:      newSharedSemaphore(limits.maxReservedBytes),
-		largePageMemory: semaphore.NewWeighted(limits.getLargePageBytes()),
+		cluster:    cluster,
+		index:      index,
+		logger:     logger,
+		cursorPins: newCursorPins(ctx, cluster),
+		running:    running,
+		limits:     limits,
+		ingest:     ingest.NewHandler(ctx, cluster, index, limits.Limits),
+		readMemory: newSharedSemaphore(limits.maxReservedBytes),
 	}
-	s.feedMemory = changefeed.NewMemory(limits.maxReservedBytes, s.reservePage)
+	s.queries.service, s.streams.service, s.jobs.service, s.admin.service = s, s, s, s
+	s.streams.largePageMemory = semaphore.NewWeighted(limits.getLargePageBytes())
+	s.streams.feedMemory = changefeed.NewMemory(limits.maxReservedBytes, s.streams.reservePage)
 	s.watermarks.Store(&watermarks{timeline: cluster.GetTimeline()})
 	s.watermarks.Load().floor.Raise(floor)
-	s.sampler.readStatus = s.readStatus
+	s.admin.sampler.readStatus = s.admin.readStatus
 	return s
 }

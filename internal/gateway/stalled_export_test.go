@@ -104,7 +104,8 @@ func TestTwoStalledExportsDoNotBlockFeedOfLargestPage(t *testing.T) {
 
 func TestExportHoldsOnePageReservation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &service{limits: defaultIngestLimits, largePageMemory: semaphore.NewWeighted(defaultIngestLimits.getLargePageBytes())}
+		s := &streamService{service: &service{limits: defaultIngestLimits}}
+		s.largePageMemory = semaphore.NewWeighted(defaultIngestLimits.getLargePageBytes())
 		reserve := s.newExportPageReserver()
 		release, err := reserve(t.Context(), 1<<20)
 		require.NoError(t, err)

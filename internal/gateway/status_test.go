@@ -27,7 +27,7 @@ func TestStatusNeedsNoTimestamp(t *testing.T) {
 			node.Start()
 		}
 
-		status, err := service.readStatus(t.Context())
+		status, err := service.admin.readStatus(t.Context())
 		require.NoError(t, err)
 		require.Len(t, status.Cluster.Coordinators, 3)
 		require.Len(t, status.Cluster.Stores, 3)

@@ -32,7 +32,9 @@ func runTakedownTest(t *testing.T, delayViews func(ctx context.Context, t *testi
 				s := startService(ctx, t, clusterClient)
 				indexOldPage(ctx, t, s)
 				endDelay := delayViews(ctx, t, cluster, stopWorker)
-				handle, result := map[string]func(context.Context, *request) (any, error){"block": s.handleBlock, "expire": s.handleExpire}[name], make(chan error, 1)
+				handle, result := map[string]func(context.Context, *request) (any, error){
+					"block": s.jobs.handleBlock, "expire": s.jobs.handleExpire,
+				}[name], make(chan error, 1)
 				go func() {
 					_, err := handle(ctx, &request{parameters: parameters})
 					result <- err

@@ -21,18 +21,18 @@ const verifyStepDuration = 10 * time.Second
 // verifyTokenSeparator is between the state and the snapshot's token in the checkpoint of a verification.
 const verifyTokenSeparator = ":"
 
-func (s *service) handleVerify(ctx context.Context, incoming *request) (any, error) {
+func (s *jobService) handleVerify(ctx context.Context, incoming *request) (any, error) {
 	return s.runVerification(ctx, incoming, func(ctx context.Context) (*linkindex.RepairReport, error) {
 		report, err := s.index.Verify(ctx)
 		return &linkindex.RepairReport{Report: report}, err
 	})
 }
 
-func (s *service) handleRepair(ctx context.Context, incoming *request) (any, error) {
+func (s *jobService) handleRepair(ctx context.Context, incoming *request) (any, error) {
 	return s.runVerification(ctx, incoming, s.index.Repair)
 }
 
-func (s *service) handleVerifyStep(ctx context.Context, incoming *request) (any, error) {
+func (s *jobService) handleVerifyStep(ctx context.Context, incoming *request) (any, error) {
 	body, err := readBackupBody(incoming)
 	if err != nil {
 		return nil, err
@@ -45,7 +45,9 @@ func (s *service) handleVerifyStep(ctx context.Context, incoming *request) (any,
 	return response, err
 }
 
-func (s *service) openVerification(ctx context.Context, incoming *request, checkpoint string) (*linkindex.Verification, error) {
+func (s *jobService) openVerification(
+	ctx context.Context, incoming *request, checkpoint string,
+) (*linkindex.Verification, error) {
 	if checkpoint = strings.TrimSpace(checkpoint); checkpoint == "" {
 		return s.index.BeginVerification(ctx)
 	}
@@ -68,7 +70,9 @@ func (s *service) openVerification(ctx context.Context, incoming *request, check
 }
 
 // runVerifyStep returns the report, or else sets the checkpoint of response.
-func (s *service) runVerifyStep(ctx context.Context, incoming *request, checkpoint string, response *api.VerifyStepResponse) (report *linkindex.Report, err error) {
+func (s *jobService) runVerifyStep(
+	ctx context.Context, incoming *request, checkpoint string, response *api.VerifyStepResponse,
+) (report *linkindex.Report, err error) {
 	timeline := s.cluster.GetTimeline()
 	verification, err := s.openVerification(ctx, incoming, checkpoint)
 	if err != nil {
@@ -90,7 +94,9 @@ func (s *service) runVerifyStep(ctx context.Context, incoming *request, checkpoi
 }
 
 // runVerification returns nil if verify has no Report yet.
-func (s *service) runVerification(ctx context.Context, incoming *request, verify func(context.Context) (*linkindex.RepairReport, error)) (*api.VerifyResponse, error) {
+func (s *jobService) runVerification(
+	ctx context.Context, incoming *request, verify func(context.Context) (*linkindex.RepairReport, error),
+) (*api.VerifyResponse, error) {
 	compareReplicas, err := incoming.getBool("replicas")
 	if err != nil {
 		return nil, err

@@ -34,7 +34,7 @@ func TestNoTypeOfNodeOrNetworkHasTooManyMethods(t *testing.T) {
 		}
 		return nil
 	}
-	for _, directory := range []string{"store", "multiraft", "coordinator", "network"} {
+	for _, directory := range []string{"store", "multiraft", "coordinator", "network", "gateway"} {
 		require.NoError(t, filepath.WalkDir(filepath.Join("..", "..", "internal", directory), countMethods))
 	}
 	require.NotEmpty(t, countsByType)
