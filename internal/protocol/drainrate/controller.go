@@ -33,8 +33,12 @@ const (
 	minClusterRowCount, minShardRowCount = 2048, 256
 	// A gateway that has added less than minRankingBytes to the lag of the second stage has not caused it.
 	minRankingBytes = 1 << 20
+	// initialRankingFraction is the least part of the admitted rate that a new limit assumes the stage to process.
+	initialRankingFraction = 0.8
 	// The cluster's lag is that of the slowest shard, once the slowest one in outlierDivisor are left out.
-	outlierDivisor = 10
+	outlierDivisor = 20
+	// An admitted request may write minContinuedBytes to a shard between two probes, even if that has no capacity.
+	minContinuedBytes = 1 << 20
 	// shardRetention is how long a shard without a report is remembered.
 	shardRetention = 2 * maxRetryAfter
 
@@ -88,7 +92,7 @@ type shardState struct {
 
 // Controller decides on the requests of one gateway. It is not safe for concurrent use.
 //
-// The cluster's limit follows all but the slowest tenth of the shards, and applies before a request is read. A shard
+// The cluster's limit follows all but the slowest 5% of the shards, and applies before a request is read. A shard
 // that lags far behind those has its own limit, which applies only to the requests that have one of its pages.
 // An unavailable shard sends no reports, and so limits nothing.
 type Controller struct {
@@ -155,7 +159,7 @@ func (c *Controller) takeSample(now time.Time) {
 	for _, shard := range c.shards {
 		if shard.reportTime.After(shard.measurementTime) {
 			shard.targetLag = hotLag - c.cluster.targetLag/4
-			shard.recordLag(shard.reportedLag, now)
+			shard.recordLag(shard.reportedLag, shard.claimWait > lateWait, now)
 			if shard.lag > hotLag && shard.claimWait > lateWait && shard.rowCount >= minShardRowCount {
 				shard.activate(now)
 			}
@@ -168,7 +172,12 @@ func (c *Controller) sampleRanking(now time.Time) {
 		return
 	}
 	lag := c.config.GetRankingLag()
-	if c.ranking.recordLag(lag, now); lag > c.config.MaxRankingLag && c.ranking.backlog >= minRankingBytes {
+	c.ranking.recordLag(lag, lag > c.config.MaxRankingLag/2, now)
+	if lag > c.config.MaxRankingLag && c.ranking.backlog >= minRankingBytes {
+		if !c.ranking.isActive(now) {
+			// The average is slower than a rise of the load, of which the stage has processed a large part.
+			c.ranking.capacity = max(c.ranking.capacity, initialRankingFraction*c.ranking.backlog/lag.Seconds())
+		}
 		c.ranking.activate(now)
 	} else if lag < c.config.MaxRankingLag/2 {
 		c.ranking.endTime = now
@@ -178,7 +187,7 @@ func (c *Controller) sampleRanking(now time.Time) {
 func (c *Controller) updateClusterLimit(lag time.Duration, isLate bool, now time.Time) {
 	cluster := &c.cluster
 	decay := math.Exp(-now.Sub(cluster.measurementTime).Seconds() / baseLagForgetting.Seconds())
-	if cluster.recordLag(lag, now); isLate {
+	if cluster.recordLag(lag, isLate, now); isLate {
 		cluster.activate(now)
 	} else if lag <= cluster.targetLag && cluster.getRemainingGrace(now) > 0 {
 		// It was a stall, and the requests that it has held must catch up.
@@ -200,7 +209,7 @@ func (c *Controller) updateClusterLimit(lag time.Duration, isLate bool, now time
 func (c *Controller) AdmitRequest(byteCount float64, now time.Time) Decision {
 	c.takeSample(now)
 	for _, limiter := range [...]*limiter{&c.ranking, &c.cluster} {
-		if !limiter.isFull(maxDelay, now) {
+		if !limiter.isFull(maxDelay, 0, now) {
 			continue
 		}
 		if limiter.getRemainingGrace(now) > 0 {
@@ -213,7 +222,7 @@ func (c *Controller) AdmitRequest(byteCount float64, now time.Time) Decision {
 
 // ContinueRequest decides whether an admitted request may write byteCount more. It refuses none.
 func (c *Controller) ContinueRequest(byteCount float64, now time.Time) Decision {
-	if c.takeSample(now); c.ranking.isFull(maxDelay, now) || c.cluster.isFull(maxDelay, now) {
+	if c.takeSample(now); c.ranking.isFull(maxDelay, 0, now) || c.cluster.isFull(maxDelay, 0, now) {
 		return Decision{IsHeld: true}
 	}
 	return c.admitBytes(byteCount, now)
@@ -236,9 +245,9 @@ func (c *Controller) Charge(byteCount float64, now time.Time) {
 // ahead of the rate, and are then held.
 func (c *Controller) AdmitPage(shardID uint64, byteCount float64, mayRefuse bool, now time.Time) Decision {
 	shard := c.getShard(shardID)
-	if mayRefuse && shard.isFull(maxDelay, now) {
+	if mayRefuse && shard.isFull(maxDelay, 0, now) {
 		return Decision{RetryAfter: shard.refuse(shard.requestBytes, now)}
-	} else if !mayRefuse && shard.isFull(4*maxDelay, now) {
+	} else if !mayRefuse && shard.isFull(4*maxDelay, minContinuedBytes, now) {
 		return Decision{IsHeld: true}
 	}
 	if mayRefuse {

@@ -181,3 +181,51 @@ func TestRankingLagSettlesAtItsLimit(t *testing.T) {
 	s.run(40)
 	require.Zero(t, sumResults(s.run(5)).refusalCount)
 }
+
+// The latency without load is just below the target, so the backlog alone would raise the rate slowly.
+func TestRateRecoversSoonAfterSlowPeriod(t *testing.T) {
+	for _, isFirstLoad := range []bool{false, true} {
+		s := newSimulation(12, 4, 800)
+		s.runTicks = int(700 * time.Millisecond / tick)
+		scaleCapacity := func(factor float64) {
+			for _, store := range s.stores {
+				store.capacity *= factor
+			}
+		}
+		if !isFirstLoad {
+			s.offerLoad(2)
+			s.run(15)
+		}
+		scaleCapacity(0.1)
+		s.offerLoad(2)
+		s.run(30)
+		scaleCapacity(10)
+		s.offerLoad(2)
+		s.run(12)
+		requireSteady(t, s.run(18), 0.9*s.getCapacity())
+	}
+}
+
+func TestGatewayThatStartsDuringStallReachesCapacity(t *testing.T) {
+	s := newSimulation(12, 2, 800)
+	s.isStalled = true
+	s.offerLoad(0.8)
+	s.run(30)
+	s.isStalled = false
+	s.run(18)
+	requireSteady(t, s.run(9), 0.8*s.getCapacity())
+}
+
+// Failure: a shard without a measured capacity admits one page of a request for each probe.
+func TestProbeAdmitsManyPages(t *testing.T) {
+	now, controller := time.Unix(1e9, 0), NewController(Config{})
+	controller.getShard(1).activate(now)
+	for range 2 {
+		pageCount := 0
+		for controller.AdmitPage(1, pageBytes, pageCount == 0, now).isAdmitted() {
+			pageCount++
+		}
+		require.InDelta(t, minContinuedBytes/pageBytes, pageCount, 1)
+		now = now.Add(minRetryAfter)
+	}
+}

@@ -20,8 +20,12 @@ const (
 	// noticed the end of an overload.
 	minRetryAfter, maxRetryAfter = time.Second, 10 * time.Second
 	// Measurements come only with writes. So the rate is at least minRateFraction of the drain rate, and a limiter that
-	// has admitted nothing for as long as the lag admits one request.
-	minRateFraction = 0.125
+	// has admitted nothing for a third of the lag, and at most maxProbeInterval, admits one request.
+	minRateFraction, maxProbeInterval = 0.125, 3 * time.Second
+	// A capacity that is too low doubles each second up to recoveryFraction of its peak, which decays with
+	// peakForgetting. Beyond that, its logarithm grows by cubicGrowth times the cube of the seconds without a late
+	// queue, as in TCP CUBIC: slowly near a measured limit, and fast once that is evidently gone.
+	recoveryFraction, peakForgetting, cubicGrowth = 0.8, time.Minute, 0.02
 	// maxReportInterval exceeds the longest round, so a gateway that writes in each has no longer silence.
 	maxReportInterval = 500 * time.Millisecond
 	// A gateway adds the geometric mean of its capacity and fairnessBytesPerSecond to that capacity. The shares of
@@ -55,6 +59,10 @@ type limiter struct {
 	// drainRate is a moving average, and capacity its recent peak. A stall thus stops the admissions
 	// by its backlog, and they resume at the earlier rate.
 	drainRate, capacity float64
+	// peakRate is the greatest drain rate of the last minutes, and growthSeconds how long the capacity has grown.
+	peakRate, growthSeconds float64
+	// isLimiting reports that a request has found the limiter full, or nearly so, since measurementTime.
+	isLimiting bool
 	// drainTime is when the backlog last fell.
 	drainTime time.Time
 
@@ -99,8 +107,8 @@ func (l *limiter) getRemainingGrace(now time.Time) time.Duration {
 	return max(gracePeriod-now.Sub(l.startTime), 0)
 }
 
-// recordLag takes the age of the oldest admission that is not processed.
-func (l *limiter) recordLag(lag time.Duration, now time.Time) {
+// recordLag takes the age of the oldest admission that is not processed. isLate reports that rows wait for claims.
+func (l *limiter) recordLag(lag time.Duration, isLate bool, now time.Time) {
 	elapsed := now.Sub(l.measurementTime).Seconds()
 	if elapsed <= 0 {
 		return
@@ -129,15 +137,30 @@ func (l *limiter) recordLag(lag time.Duration, now time.Time) {
 	if !l.isActive(now) || (lag > l.targetLag && now.Sub(l.drainTime) < l.correction) {
 		l.capacity *= math.Exp(-min(elapsed, 1) / l.forgetting.Seconds())
 	}
-	// The capacity doubles each second while it limits an almost idle cluster.
-	if lag < l.targetLag/2 && l.getDelay(now) > maxDelay/2 {
-		l.capacity *= math.Exp2(min(elapsed, 1))
-	}
 	l.capacity = max(l.capacity, l.drainRate)
+	l.peakRate = max(l.peakRate*math.Exp(-min(elapsed, 1)/peakForgetting.Seconds()), l.drainRate)
+	l.growCapacity(isLate || lag > l.targetLag, min(elapsed, 1))
 	if invariants.Enabled {
 		invariants.Check(l.drainRate >= 0 && l.capacity >= l.drainRate, "drainRate %v exceeds capacity %v",
 			l.drainRate, l.capacity)
 	}
+}
+
+// growCapacity raises a capacity that has limited requests in the last seconds, unless isCongested. The backlog alone
+// raises the rate by the ratio of the target to the lag, which in a large cluster is near one under any load.
+func (l *limiter) growCapacity(isCongested bool, seconds float64) {
+	wasLimiting := l.isLimiting
+	if l.isLimiting = false; isCongested && l.growthSeconds > 0 {
+		// The growth has found the present limit, so the next one does not return to an earlier peak.
+		l.growthSeconds, l.peakRate = 0, min(l.peakRate, l.capacity)
+	}
+	if isCongested || !wasLimiting {
+		return
+	}
+	l.growthSeconds += seconds
+	recovered := min(l.capacity*math.Exp2(seconds), recoveryFraction*l.peakRate)
+	growthRate := min(3*cubicGrowth*l.growthSeconds*l.growthSeconds, 2*math.Ln2)
+	l.capacity = max(l.capacity*math.Exp(growthRate*seconds), recovered)
 }
 
 // getRate returns the bytes per second to admit, which may be zero.
@@ -156,18 +179,23 @@ func (l *limiter) repayDebt(now time.Time) {
 	}
 	l.debt = max(l.debt-l.getRate(now)*seconds, 0)
 	l.deferred, l.updateTime = max(l.deferred-l.capacity*seconds, 0), now
+	if l.debt == 0 {
+		// The refused clients were told to wait for too long, and the next ones need not wait behind them.
+		l.deferred = 0
+	}
 }
 
-// isFull reports whether admissions are more than maxLead ahead of the rate, and no probe is due.
-func (l *limiter) isFull(maxLead time.Duration, now time.Time) bool {
+// isFull reports whether admissions are more than maxLead and extraBytes ahead of the rate, and no probe is due.
+func (l *limiter) isFull(maxLead time.Duration, extraBytes float64, now time.Time) bool {
 	if !l.isActive(now) {
 		return false
 	}
 	l.repayDebt(now)
 	maxDebt := l.capacity * maxLead.Seconds()
-	if now.Sub(l.chargeTime) >= min(max(l.lag, minRetryAfter), maxRetryAfter) {
+	l.isLimiting = l.isLimiting || l.debt > maxDebt/2
+	if now.Sub(l.chargeTime) >= min(max(l.lag/3, minRetryAfter), maxProbeInterval) {
 		l.debt = min(l.debt, maxDebt)
-	} else if l.debt > maxDebt {
+	} else if l.debt > maxDebt+extraBytes {
 		l.extendLimit(now)
 		return true
 	}

@@ -168,8 +168,10 @@ func (s *simulation) isAdmitted(client *simulatedClient, decision Decision, repe
 	} else if decision.IsHeld {
 		s.schedule(HoldInterval, repeat)
 	}
-	return decision.RetryAfter == 0 && !decision.IsHeld
+	return decision.isAdmitted()
 }
+
+func (d Decision) isAdmitted() bool { return d.RetryAfter == 0 && !d.IsHeld }
 
 func (s *simulation) sendRequest(client *simulatedClient) {
 	decision := client.gateway.AdmitRequest(requestPages*pageBytes, s.getTime())
