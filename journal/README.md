@@ -27,6 +27,7 @@ Entries name builds by commit. v0.1.0 is 5ddd1e8, v0.2.0 is 997f42e, v0.3.0 is e
 - [fan-out](decisions/fan-out.md): Which worker claims from which store
 - [worker-scaling](decisions/worker-scaling.md): Activating workers on demand
 - [work-in-flight](decisions/work-in-flight.md): Bounding the batches in progress, and the size of a run
+- [admission-by-drain-rate](decisions/admission-by-drain-rate.md): What a gateway admits under overload, and polls that cost no more under a backlog
 - [aligned-rounds](decisions/aligned-rounds.md): Aligning the batch intervals of all nodes
 - [backfill](decisions/backfill.md): Adding and removing an observer on existing data
 - [notification-spill](decisions/notification-spill.md): Moving a lagging observer's notifications to disk
