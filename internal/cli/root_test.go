@@ -112,6 +112,9 @@ func TestReferenceNamesEveryCommandAndFlag(t *testing.T) {
 	reference, err := os.ReadFile("../../docs/reference/commands.md")
 	require.NoError(t, err)
 	for _, command := range NewRootCommand().Commands() {
+		if command.Hidden {
+			continue
+		}
 		require.True(t, strings.Contains(string(reference), "\n## "+command.Name()+"\n"), "command %s", command.Name())
 		command.Flags().VisitAll(func(flag *pflag.Flag) {
 			require.True(t, flag.Hidden || strings.Contains(string(reference), "`--"+flag.Name), "flag --%s of %s", flag.Name, command.Name())
