@@ -41,10 +41,11 @@ func (c *Client) NewForecast() *Forecast { return &Forecast{client: c} }
 // AddWrites samples the rows of write, which must not read. Nothing is written.
 func (f *Forecast) AddWrites(write func(client.ReadWriter) error) error {
 	return f.client.internals.EncodeWrites(write, func(rows rowcodec.Batch) {
-		for row, mutations := range rows.All() {
-			f.loadRows.addRow(row, rowLoadBytes+len(mutations))
-			f.byteRows.addRow(row, len(row)+len(mutations))
-		}
+		// A key costs what it does not share with the previous one, in a batch and on disk. The batch is valid.
+		_, _ = rows.ValidateAndVisit(nil, rowcodec.MaxRow, func(row []byte, _ rowcodec.Mutations, encodedBytes int) {
+			f.loadRows.addRow(row, rowLoadBytes+encodedBytes)
+			f.byteRows.addRow(row, encodedBytes)
+		})
 	})
 }
 

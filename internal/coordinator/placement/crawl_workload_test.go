@@ -29,8 +29,9 @@ func getSiteKey(url string) string {
 	return strings.Join(labels, ".") + "/" + path[:min(len(path), 8)]
 }
 
-// sampleCrawlTables returns the rows of the five tables of tableWeights.
-var sampleCrawlTables = sync.OnceValue(func() (tables [len(tableWeights{})]map[string]rowWeight) {
+// sampleCrawlTables returns the rows of the five tables of tableWeights, in key order.
+var sampleCrawlTables = sync.OnceValue(func() (sorted [len(tableWeights{})][]rowWeight) {
+	var tables [len(sorted)]map[string]rowWeight
 	for table := range tables {
 		tables[table] = map[string]rowWeight{}
 	}
@@ -51,7 +52,12 @@ var sampleCrawlTables = sync.OnceValue(func() (tables [len(tableWeights{})]map[s
 			addRow(3, getSiteKey(link.URL), changedFraction, 1)
 		}
 	}
-	return tables
+	for table, weights := range tables {
+		for _, key := range slices.Sorted(maps.Keys(weights)) {
+			sorted[table] = append(sorted[table], weights[key])
+		}
+	}
+	return sorted
 })
 
 // newCrawlWorkload has the key distribution of the synthetic crawl, in about rowsPerTable rows for each table.
@@ -61,10 +67,10 @@ func newCrawlWorkload(rowsPerTable int) *workload {
 	for table, weights := range sampleCrawlTables() {
 		w.popularities = append(w.popularities, make([]float64, rowsPerTable)...)
 		w.sizes = append(w.sizes, make([]float64, rowsPerTable)...)
-		for rank, key := range slices.Sorted(maps.Keys(weights)) {
+		for rank, weight := range weights {
 			index := table*rowsPerTable + rank*rowsPerTable/len(weights)
-			w.popularities[index] += weights[key].load
-			w.sizes[index] += weights[key].bytes
+			w.popularities[index] += weight.load
+			w.sizes[index] += weight.bytes
 		}
 		for range rowsPerTable {
 			w.rows = append(w.rows, binary.BigEndian.AppendUint32(fmt.Appendf(nil, "t%d:", table), uint32(len(w.rows))))

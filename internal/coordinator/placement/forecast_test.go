@@ -67,6 +67,21 @@ func TestForecastOutlastsPassingLoadsAndSpareStores(t *testing.T) {
 	require.Zero(t, s.layoutCount)
 }
 
+func TestForecastSpreadsTableThatItUnderrates(t *testing.T) {
+	s := newEmptySimulator(t, 1, 96, 3)
+	s.createShards(1, s.chooseInitialStores)
+	var rows [][]byte
+	for table, rowCount := range []int{30, 10_000, 10_000} {
+		for index := range rowCount {
+			rows = append(rows, fmt.Appendf(nil, "t%d:%05d", table, index))
+		}
+	}
+	s.planner.SetForecast(s.getTime(), Sample{LoadRows: rows, ByteRows: rows})
+	s.runRound()
+	shardCount, _ := s.planner.target.findStart([]byte("t1:"))
+	require.GreaterOrEqual(t, shardCount, 4)
+}
+
 func TestForecastOfManyLargeTablesHasNoSurplusOfShards(t *testing.T) {
 	const storeCount, tableCount, rowsPerTable = 30, 8, 1000
 	s := newEmptySimulator(t, 1, storeCount, 0)

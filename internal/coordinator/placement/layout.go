@@ -50,7 +50,7 @@ func (s *Survey) chooseLayout(segments []segment) (target layout, isOverBudget b
 	// Ranges with a high load and few bytes may still be worth moving.
 	replicas := s.assignNearestCopysets(segments, s.presentSets)
 	replicas.byteCost += budgetCost * s.tolerance[dimensionBytes] / s.copyBudget
-	target = s.balanceLeaders(replicas.balanceBins(s.getSpanLimit(maxShardFactor)), s.presentSets)
+	target = s.balanceLeaders(replicas.balanceBins(s.scaleShardCount(maxShardFactor)), s.presentSets)
 	if s.computeCopiedBytes(segments, target) > s.copyBudget {
 		target = s.balanceLeaders(replicas, s.presentSets)
 	}
@@ -76,7 +76,8 @@ func (s *Survey) computeCopiedBytes(segments []segment, target layout) float64 {
 // balanceLeaders completes replicas, an assignment to indexes of sets.
 func (s *Survey) balanceLeaders(replicas *assignment, sets []copyset) layout {
 	s.splitLoadedSpans(replicas)
-	return s.convertToLayout(replicas, s.assignLeaders(replicas, sets).balanceBins(s.getSpanLimit(maxShardFactor)), sets)
+	leaders := s.assignLeaders(replicas, sets).balanceBins(s.scaleShardCount(maxShardFactor))
+	return s.convertToLayout(replicas, leaders, sets)
 }
 
 func (s *Survey) convertToLayout(replicas, leaders *assignment, sets []copyset) (target layout) {
@@ -135,7 +136,7 @@ func (s *Survey) balanceCopysets(segments []segment, sets []copyset) *assignment
 			a = striped
 		}
 	}
-	maxSpanCount, mergeLoad := s.getSpanLimit(maxSpanFactor), mergeLoadFraction*s.getSplitLoad()
+	maxSpanCount, mergeLoad := s.scaleShardCount(maxSpanFactor), mergeLoadFraction*s.getSplitLoad()
 	balanced := a.balanceBins(maxSpanCount)
 	if spanCount := len(balanced.listSpans()); spanCount >= maxSpanCount {
 		// A merge stops both shards, so there is none without a surplus or a need.

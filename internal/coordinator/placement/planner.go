@@ -9,8 +9,9 @@ import (
 
 const (
 	// An imbalance just above the tolerance must last for correctionDelay before the shards are sampled.
-	// A greater one divides that by its square.
-	correctionDelay = time.Minute
+	// A greater one divides that by its square, down to minCorrectionDelay unless a store is empty.
+	correctionDelay    = time.Minute
+	minCorrectionDelay = 10 * time.Second
 	// Transfers correct many imbalances of the cost, so those shorten the delay less than one of the replicas.
 	costImbalanceWeight = 0.75
 	// minSurveyInterval lets the first load reach all its tables before it is sampled. It doubles with each
@@ -212,6 +213,9 @@ func (p *Planner) checkBalance(now time.Time, r *round) *Survey {
 // computeDelay returns how long imbalance must last before the shards are sampled.
 func (s *Survey) computeDelay(imbalance float64) time.Duration {
 	seconds := correctionDelay.Seconds() / math.Pow(max(imbalance, 1), 2)
+	if !s.hasEmptyStore {
+		seconds = max(seconds, minCorrectionDelay.Seconds())
+	}
 	if weights := s.normalize(s.total); weights[dimensionLoad] > weights.computeSum()/2 {
 		seconds = max(seconds, minSampledStoreLoad*float64(len(s.liveStores))/s.total[dimensionLoad])
 	}

@@ -219,12 +219,6 @@ func (s *Survey) countLoadedShards() int {
 	return int(2 * s.total[dimensionLoad] / (mergeLoadFraction * s.config.SplitLoad))
 }
 
-// getSpanLimit returns the shards up to which a layout splits them for balance.
-// A busy cluster, in which a shard costs relatively little, gets more.
-func (s *Survey) getSpanLimit(factor float64) int {
-	return s.scaleShardCount(factor) + s.countLoadedShards()/2
-}
-
 func (s *Survey) getMaxShardCount() int {
 	return s.scaleShardCount(maxShardFactor) + s.countLoadedShards()
 }

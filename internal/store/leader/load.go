@@ -2,6 +2,7 @@ package leader
 
 import (
 	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -25,6 +26,9 @@ const (
 	// bytesPerLoad is how many written bytes cost as much as a row. They cross the network for each
 	// follower twice, in the log and in a flushed file.
 	bytesPerLoad = 128
+	// A read of a snapshot older than maxCountedReadAge is that of a passing job, such as a verification. It
+	// is no load, since placement would rearrange the shards for it.
+	maxCountedReadAge = 5 * time.Second
 	// All shards end their windows at the same multiples of loadWindow, so that a change of
 	// the cluster's load does not look like an imbalance.
 	loadWindow = time.Second
@@ -57,6 +61,20 @@ type loadMeter struct {
 func newLoadMeter() loadMeter {
 	now := time.Now()
 	return loadMeter{windowStart: now, generationStart: now}
+}
+
+// recordRead counts request, which begins at the row start, unless it is much older than stableTimestamp.
+func (m *loadMeter) recordRead(request *pb.ReadRequest, start []byte, stableTimestamp uint64) {
+	age := pb.GetTimestampTime(stableTimestamp).Sub(pb.GetTimestampTime(request.Timestamp))
+	if request.Timestamp != 0 && age > maxCountedReadAge {
+		return
+	}
+	m.recordLoad(requestLoad+pointReadLoad*cmp.Or(len(request.Keys), scanSeekCount), func(index int) []byte {
+		if len(request.Keys) == 0 {
+			return start
+		}
+		return request.Keys[index%len(request.Keys)].Row
+	})
 }
 
 // recordLoad counts load. getRow returns the row to which the unit at index is due.
@@ -136,7 +154,7 @@ func newWriteSampler(batch rowcodec.Batch, loadPerRow int) writeSampler {
 // addRow is a visitor for rowcodec.Batch.ValidateAndVisit.
 func (s *writeSampler) addRow(row []byte, mutations rowcodec.Mutations, encodedBytes int) {
 	s.load += s.loadPerRow
-	s.bytesUntilSample -= float64(s.loadPerRow*bytesPerLoad+len(mutations)) + s.requestShare*float64(encodedBytes)
+	s.bytesUntilSample -= float64(s.loadPerRow*bytesPerLoad) + (1+s.requestShare)*float64(encodedBytes)
 	for ; s.bytesUntilSample < 0; s.bytesUntilSample += loadSampleInterval * bytesPerLoad {
 		s.rows = append(s.rows, bytes.Clone(row))
 	}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 func TestLoadSamplesFollowTheLoadAndOutlastAPause(t *testing.T) {
@@ -32,5 +34,16 @@ func TestLoadSamplesFollowTheLoadAndOutlastAPause(t *testing.T) {
 		row, err := strconv.Atoi(string(quantile))
 		require.NoError(t, err)
 		require.InDelta(t, 5000+250*index, row, 60)
+	}
+}
+
+func TestReadOfOldSnapshotIsNoLoad(t *testing.T) {
+	t.Parallel()
+	const second, stableTimestamp = 1000 << pb.TimestampCounterBits, 100_000 << pb.TimestampCounterBits
+	expected := map[uint64]bool{0: true, stableTimestamp - second: true, stableTimestamp - 60*second: false}
+	for timestamp, isCounted := range expected {
+		meter := newLoadMeter()
+		meter.recordRead(&pb.ReadRequest{Timestamp: timestamp}, []byte("t:row"), stableTimestamp)
+		require.Equal(t, isCounted, meter.windowLoad > 0, timestamp)
 	}
 }

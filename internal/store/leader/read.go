@@ -69,12 +69,7 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 	}
 	l.reads.mutex.Lock()
 	stable, confirmed := l.reads.stableTimestamp, l.reads.confirmedTimestamp
-	l.reads.load.recordLoad(requestLoad+pointReadLoad*cmp.Or(len(request.Keys), scanSeekCount), func(index int) []byte {
-		if len(request.Keys) == 0 {
-			return c.Start
-		}
-		return request.Keys[index%len(request.Keys)].Row
-	})
+	l.reads.load.recordRead(request, c.Start, stable)
 	l.reads.mutex.Unlock()
 	lockFreeTimestamp := max(stable, request.MinTimestamp, l.set.Router.GetHistoryStart(), l.Replica.GetState().MinViewTimestamp)
 	response := &pb.ReadResponse{Timestamp: request.Timestamp}

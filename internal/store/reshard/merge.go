@@ -57,7 +57,7 @@ func (r *Resharder) runMerge(l *leader.Leader, request *pb.MergeRequest) error {
 	if err := r.confirmSplit(l); err != nil {
 		return err
 	}
-	if err := r.flushReplicas(l, splitFlushTimeout); err != nil {
+	if err := r.flushReplicas(l); err != nil {
 		return err
 	}
 	if err := proposeMergeStep(l, pb.MergeCommand_BEGIN, intent); err != nil {
@@ -112,7 +112,7 @@ func (r *Resharder) ServeFreeze(l *leader.Leader, command *pb.MergeCommand) erro
 		if err := r.confirmSplit(l); err != nil {
 			return err
 		}
-		if err := r.flushReplicas(l, freezeTimeout/3); err != nil {
+		if err := r.flushReplicas(l); err != nil {
 			return err
 		}
 	}

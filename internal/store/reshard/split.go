@@ -14,19 +14,21 @@ import (
 
 const (
 	// Under load, each pass of flushReplicas leaves what was written during it to the next, shorter one.
-	maxFlushPassCount = 3
-	// splitFlushTimeout ends the passes well before the timeout of the coordinator's request.
-	splitFlushTimeout = 5 * time.Second
+	// What is written during a pass of shortPassDuration takes less than that to flush.
+	maxFlushPassCount = 5
+	shortPassDuration = 300 * time.Millisecond
+	// A pass waits up to quorumFlushTimeout for a quorum, and then up to minorityFlushTimeout for the others.
+	quorumFlushTimeout   = 20 * time.Second
+	minorityFlushTimeout = time.Second
 )
 
-// flushReplicas flushes the shard on every replica, since a split or a merge does that with the
-// shard stopped. After timeout it starts no further pass, and waits for no other replica.
-func (r *Resharder) flushReplicas(l *leader.Leader, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(l.Context, timeout)
-	defer cancel()
+// flushReplicas flushes the shard on its replicas, since a split or a merge does that with the shard stopped.
+// It fails with pb.ErrPending if a quorum is still flushing.
+func (r *Resharder) flushReplicas(l *leader.Leader) error {
 	shard := l.Replica.Storage
 	for range maxFlushPassCount {
-		if shard.Tree.GetStatus().ActiveBytes <= storage.SmallMemtableBytes || ctx.Err() != nil {
+		startTime := time.Now()
+		if shard.Tree.GetStatus().Unflushed.ByteCount <= storage.SmallMemtableBytes {
 			break
 		}
 		if err := l.ProposeMaintenance(&pb.MaintenanceCommand{StartsCheckpoint: true, ShipsFlush: true}); err != nil {
@@ -35,24 +37,48 @@ func (r *Resharder) flushReplicas(l *leader.Leader, timeout time.Duration) error
 		if err := shard.StoreQueuedCheckpoints(l.Replica.GetState().AppliedIndex); err != nil {
 			return r.Engine.CheckError(err)
 		}
-		r.waitForStoredIndex(ctx, shard.GetStoredState())
+		if err := r.waitForStoredState(l.Context, shard.GetStoredState()); err != nil {
+			return err
+		}
+		if time.Since(startTime) <= shortPassDuration {
+			break
+		}
 	}
 	return nil
 }
 
-// waitForStoredIndex returns once each other replica has stored state, or has failed to respond.
-func (r *Resharder) waitForStoredIndex(ctx context.Context, state *pb.ShardState) {
-	for _, member := range state.Shard.Membership.Members {
+// waitForStoredState waits until the replicas have stored state. One that cannot be reached counts as done.
+func (r *Resharder) waitForStoredState(ctx context.Context, state *pb.ShardState) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	members := state.Shard.Membership.Members
+	doneSignals := make(chan struct{}, len(members))
+	for _, member := range members {
 		if member.NodeId == r.NodeID {
 			continue
 		}
-		_ = r.Replicas.Peers.WatchManifest(ctx, member.NodeId, state.Shard, func(manifest *pb.ShardManifest) error {
-			if manifest.AppliedIndex >= state.AppliedIndex {
-				return io.EOF
-			}
-			return nil
-		})
+		go func() {
+			_ = r.Replicas.Peers.WatchManifest(ctx, member.NodeId, state.Shard, func(m *pb.ShardManifest) error {
+				if m.AppliedIndex >= state.AppliedIndex {
+					return io.EOF
+				}
+				return nil
+			})
+			doneSignals <- struct{}{}
+		}()
 	}
+	for doneCount := 1; doneCount < len(members); doneCount++ {
+		timeout, timeoutError := quorumFlushTimeout, error(pb.ErrPending)
+		if 2*doneCount > len(members) {
+			timeout, timeoutError = minorityFlushTimeout, nil
+		}
+		select {
+		case <-doneSignals:
+		case <-time.After(timeout):
+			return timeoutError
+		}
+	}
+	return nil
 }
 
 // SplitShard makes row the start of a shard.
@@ -79,7 +105,7 @@ func (r *Resharder) runSplit(l *leader.Leader, row []byte, isPinned bool) error 
 			return pb.ErrWrongStore
 		}
 		command.RightShardId = allocated.ShardId
-		if err := r.flushReplicas(l, splitFlushTimeout); err != nil {
+		if err := r.flushReplicas(l); err != nil {
 			return err
 		}
 	}
