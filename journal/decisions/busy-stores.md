@@ -61,6 +61,6 @@ In a simulation of 402 stores whose speeds differ by a factor of three, no load 
 ## Limits
 
 - A slow disk in a saturated store is marked only once it takes six times the scheduling delay. It stalls every transaction, so that delay then falls, but this can take seconds.
-- A disk or link that the load itself saturates still looks slow. Peers that pass such a delay to each other share their leaders, as before.
+- A disk or link that the load itself saturates still looks slow. On 96 machines, one store was marked for a disk delay of 188 ms while `verify` and a new layout ran together; whether its disk was at fault is unknown. Peers that pass such a delay to each other share their leaders, as before.
 - A store with 15% of one core had ticks that were 2.3 s late. Its followers timed out, and it was marked for its pauses.
 - Pauses below 600 ms no longer move leaders, however frequent.

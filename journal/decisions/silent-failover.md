@@ -29,15 +29,15 @@ So the longest phase is the leader timeout, and the next is the clients' check f
 | A follower whose lease has expired grants a pre-vote just before its own timeout. | Up to one tick of 100 ms |
 | A follower with the longer log campaigns when it rejects a pre-vote. | 400 ms, for a shard whose first follower lacks an entry. These runs had no clear case, but a zone of 400 stores leads thousands of shards, and the last one counts. |
 
-By themselves these changes did not lower the peak freshness measurably. The table has three alternating runs of 3fb35bb0, and of that commit with these changes and the restored claims. There a worker's round still waited 500 ms for the claim from a silent store, which probably hid the gain.
+Together they lower the peak by about 0.2 s. The table has the median and the range of six clusters for each version, in three alternating runs of 898d112b without and with 3bda1c2a. The host took much more CPU from two of the runs without it, which explains the highest figures. All passed `verify`.
 
-| Peak freshness, s | Before | After | After, on a later commit with other changes |
-|---|---|---|---|
-| One store | 0.94, 2.27, 2.64 | 2.15, 2.23, 1.96 | 1.70 |
-| A zone | 2.41, 2.22, 2.37 | 2.18, 2.39, 2.03 | 1.99, 1.92 |
-| The oracle's zone | 2.58, 2.53, 2.43 | 2.50, 2.43, 2.65 | 1.98, 2.04 |
+| Peak freshness, s | Without | With |
+|---|---|---|
+| One store | 2.07 (0.78 to 2.75) | 1.89 (1.74 to 2.09) |
+| A zone | 2.31 (2.23 to 2.80) | 2.06 (1.91 to 2.20) |
+| The oracle's zone | 2.56 (2.23 to 5.07) | 2.30 (2.06 to 2.54) |
 
-The last column is one run, whose workers had flow control and shorter claim rounds.
+Added to 3fb35bb0, the same changes gained nothing measurable in three alternating runs: the medians for the oracle's zone were 2.53 and 2.50 s. There a worker's round still waited 500 ms for the claim from a silent store.
 
 ## The leader timeout stays at 1.2 s
 
@@ -53,5 +53,7 @@ It must exceed a pause of 800 ms and the interval between two heartbeats, which 
 Its clients waited 200 ms for each timestamp and commit registration, and then asked the coordinators. A request now also goes to a second relay after 10 ms and twice the last latency, and the client stays with the one that responds first. In virtual time the wait fell from 201 to 12 ms. Hedging at the coordinators would send them every client's requests when they are slow themselves. This was not run on a cluster that is large enough to have relays by itself.
 
 ## Open
+
+The pause of the oracle's zone failed up to four of the workers' transactions with these changes, and up to six without. Their errors were not examined.
 
 A silent zone with an active worker is the slowest case. One run peaked at 3.6 s, and was over 2 s for 0.8 s: that worker's claims expire after 2 s, and its locks 1.5 s after their shard has a leader.
