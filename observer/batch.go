@@ -3,10 +3,12 @@ package observer
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/base/queue"
 	"github.com/cutwater/cutwater/internal/network/rpc"
 	"github.com/cutwater/cutwater/internal/protocol/workerclient"
 )
@@ -31,6 +33,8 @@ type batchRunner struct {
 	maxBatchRows int
 	metrics      *runMetrics
 	flow         flowControl
+	// resumeSignal starts the next round at once. It is for the rows that a run with GetRoundInterval has left incomplete.
+	resumeSignal chan struct{}
 	// repeatedRowCount counts the rows of the transactions that failed and were run again.
 	repeatedRowCount atomic.Uint64
 }
@@ -105,10 +109,14 @@ func (r *batchRunner) reportResults(ctx context.Context, rows []claimedRow, resu
 			if err := claim.Report(reportContext, claimResults); err != nil && ctx.Err() == nil {
 				r.logger.Warn("results were not reported; the rows will be claimed again",
 					"observer", r.observer.Name, "error", err)
+			} else if r.observer.GetRoundInterval != nil && slices.ContainsFunc(claimResults, hasPartialProgress) {
+				queue.Signal(r.resumeSignal)
 			}
 		})
 	}
 }
+
+func hasPartialProgress(result workerclient.RowResult) bool { return result.PartialProgress != 0 }
 
 // isRetryable includes an undetermined commit: the ack tells the next run whether
 // it happened.

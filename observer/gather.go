@@ -78,7 +78,7 @@ func newGatherer(w *worker, observer Observer) *gatherer {
 		cancelCurrent: func() {},
 		lateClaims:    map[*workerclient.Round][]*storeClaim{},
 	}
-	g.flow.signal = make(chan struct{}, 1)
+	g.flow.signal, g.resumeSignal = make(chan struct{}, 1), make(chan struct{}, 1)
 	return g
 }
 
@@ -176,7 +176,11 @@ func (g *gatherer) awaitRound(ctx, workContext context.Context) (isPaced bool) {
 		return true
 	}
 	delay, isPaced := g.getRoundDelay(time.Now())
-	_ = rpc.Sleep(ctx, delay)
+	select {
+	case <-time.After(delay):
+	case <-g.resumeSignal:
+	case <-ctx.Done():
+	}
 	return isPaced
 }
 

@@ -47,6 +47,8 @@ The ranking stage has no window, since its 64 buckets bound its runs in the whol
 
 On 96 stores at 112,000 changes a second, it made 17 runs a second of three buckets, which took 0.96 s each, and it lagged by 8 s. By the profile, about a tenth of that time was the worker's CPU. The busiest bucket gets an estimated 2 MB a second, and shared the 4 MiB of a run with three others. So buckets now share a run only while their last runs had 2 MiB together. One bucket for every run was not built: it would quadruple the messages of a small cluster.
 
+The busiest bucket still limited 96 stores to about 110,000 changes a second. Its run of 4 MiB spent 1.2 to 2.5 s in `Observe` and 0.5 s in its commit, and the next began about 0.5 s later. Even small runs spent 0.4 s in `Observe`, because the counter and the scan wait for every first-stage transaction that has locked the bucket. A run that takes only old cells now waits for neither. One lone bucket in each worker gets 8 MiB, and an incomplete run is followed without a wait for the schedule. The bucket remains serial.
+
 ## Reads of a retry
 
 A round reserves 32 start timestamps on one snapshot. The rows beside a conflict run again on that snapshot, with the cells of their claim. `Observe` owns the bytes that it gets, so a hash shows whether they are still intact; a copy of every value would cost each run an allocation of 7 KB a page. Late claims run on the snapshot of their own round, half a tick after they arrive. When they waited for the next round, they set the p99.

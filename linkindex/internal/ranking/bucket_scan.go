@@ -1,7 +1,6 @@
 package ranking
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,8 +38,11 @@ type bucketScan struct {
 	// peerCount counts the other buckets that share the byte limit of the run.
 	peerCount int64
 	// cursor has the start timestamp of the last cell that a run has applied, and an ID of that run.
-	cursor      client.Cell
-	queuedCount int64
+	cursor client.Cell
+	// getQueuedCount waits for the bucket's counter, and so for every transaction that is adding cells.
+	getQueuedCount func() (int64, error)
+	// recentRow is the first row that such a transaction is likely to have locked.
+	recentRow   string
 	cells       []client.Cell
 	isTruncated bool
 	// nextRow is that of the first cell that remains, if isTruncated is set.
@@ -55,23 +57,36 @@ type bucketReader interface {
 
 func readBuckets(ctx context.Context, snapshot *client.Snapshot, rows []string, byteLimit int64) (_ []bucketScan, repairTimestamp client.Timestamp, _ error) {
 	rows = slices.DeleteFunc(slices.Clone(rows), func(row string) bool { return !slices.Contains(bucketRows[:], row) })
-	var cursors []client.Cell
-	var reads errgroup.Group
-	reads.Go(func() (err error) {
-		cursors, err = snapshot.BatchGet(ctx, append(buildKeys(cursorTable, rows), repairKey))
+	// A run that takes only the old cells of a backlog does not wait for the counters.
+	var counters []client.Counter
+	var counterRead errgroup.Group
+	defer func() { _ = counterRead.Wait() }()
+	counterContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	counterRead.Go(func() (err error) {
+		counters, err = snapshot.BatchSum(counterContext, buildKeys(updateTable, rows))
 		return err
 	})
-	counters, err := snapshot.BatchSum(ctx, buildKeys(updateTable, rows))
-	if err = cmp.Or(reads.Wait(), err); err != nil {
+	cursors, err := snapshot.BatchGet(ctx, append(buildKeys(cursorTable, rows), repairKey))
+	if err != nil {
 		return nil, 0, err
 	}
+	recentPosition := formatQueuePosition(snapshot.Timestamp() - min(snapshot.Timestamp(), maxLockedAge))
 	var remainingBytes atomic.Int64
 	remainingBytes.Store(byteLimit)
 	buckets := make([]bucketScan, len(rows))
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range buckets {
-		buckets[index] = bucketScan{number: slices.Index(bucketRows[:], rows[index]), cursor: cursors[index], queuedCount: counters[index].GetValue(0)}
-		buckets[index].peerCount = int64(len(rows) - 1)
+		buckets[index] = bucketScan{
+			number: slices.Index(bucketRows[:], rows[index]), cursor: cursors[index],
+			peerCount: int64(len(rows) - 1), recentRow: rows[index] + recentPosition,
+			getQueuedCount: func() (int64, error) {
+				if err := counterRead.Wait(); err != nil {
+					return 0, err
+				}
+				return counters[index].GetValue(0), nil
+			},
+		}
 		group.Go(func() error { return buckets[index].readCells(ctx, snapshot, &remainingBytes) })
 	}
 	return buckets, cursors[len(rows)].Timestamp, group.Wait()
@@ -99,8 +114,9 @@ func (b *bucketScan) readCells(ctx context.Context, reader bucketReader, remaini
 			}
 			return b.restartAtFirstCell(ctx, reader, rows.Start, prefixSnapshot, remainingBytes)
 		}
-		if b.cells, rows.End = slices.Concat(earlierCells, b.cells), rows.Start; int64(len(b.cells)) == b.queuedCount || start == 0 {
-			return nil
+		b.cells, rows.End = slices.Concat(earlierCells, b.cells), rows.Start
+		if queuedCount, err := b.getQueuedCount(); err != nil || int64(len(b.cells)) == queuedCount || start == 0 {
+			return err
 		}
 	}
 }
@@ -148,7 +164,12 @@ func findFirstWrittenRow(ctx context.Context, reader bucketReader, rows client.R
 // scanCells returns the first cells of rows, until remainingBytes is used up. Its requests are
 // for about that many, since during a backlog each run would fetch and discard the rest of a larger one.
 func (b *bucketScan) scanCells(ctx context.Context, reader client.Reader, rows client.Range, remainingBytes *atomic.Int64) (cells []client.Cell, _ error) {
-	for byteCount := int64(maxUpdateCellBytes); ; rows.Start = cells[len(cells)-1].Row + "\x00" {
+	// A scan waits for every lock in its range, so the rows before recentRow have their own requests.
+	end := rows.End
+	if rows.Start < b.recentRow {
+		rows.End = min(end, b.recentRow)
+	}
+	for byteCount := int64(maxUpdateCellBytes); ; {
 		meanCellBytes := 1 + byteCount/int64(len(cells)+1)
 		rows.Limit = 2 + int(max(remainingBytes.Load(), 0)/(b.peerCount+1)/meanCellBytes)
 		expectedCount := len(cells) + rows.Limit
@@ -162,7 +183,12 @@ func (b *bucketScan) scanCells(ctx context.Context, reader client.Reader, rows c
 			}
 			cells, byteCount = append(cells, cell), byteCount+int64(len(cell.Value))
 		}
-		if len(cells) < expectedCount {
+		switch {
+		case len(cells) == expectedCount:
+			rows.Start = cells[len(cells)-1].Row + "\x00"
+		case rows.End < end:
+			rows.Start, rows.End = rows.End, end
+		default:
 			return cells, nil
 		}
 	}

@@ -27,6 +27,11 @@ const (
 	// firstLookback is how far before its cursor the scan of a bucket starts: 256 ms, in which
 	// most transactions of the first stage commit.
 	firstLookback client.Timestamp = 256 << 18
+	// maxLockedAge is the age, of 1.5 s, below which a cell may still be locked by such a transaction.
+	maxLockedAge client.Timestamp = 1500 << 18
+	// A busy lone bucket gets backlogRunFactor times the bytes and the memory of a run. The
+	// busiest bucket limits the whole stage, and the round trips of a run do not grow with its size.
+	backlogRunFactor = 2
 )
 
 var bucketRows = func() (rows [bucketCount]string) {
@@ -78,6 +83,13 @@ func CountConcurrentRuns(memoryBytes int64) int {
 func (v *Views) applyBuckets(ctx context.Context, transaction client.ReadWriter, rows []string) error {
 	const minRunBytes = maxRunBuckets * maxUpdateCellBytes
 	runBytes := max(int64(maxRunBytes*observer.GetRunScale(ctx)), minRunBytes)
+	isBusyBucket := len(rows) == 1 && v.pacer.getBucketWeight(rows[0])*sharedRunBytes > maxRunBytes*3/4
+	if isBusyBucket && v.largeRunSlot.TryAcquire(1) {
+		err := v.ApplyUpdates(ctx, transaction, rows, backlogRunFactor*runBytes)
+		if v.largeRunSlot.Release(1); !errors.Is(err, client.ErrTooLarge) {
+			return err
+		}
+	}
 	for byteLimit := runBytes; byteLimit >= minRunBytes; byteLimit /= 4 {
 		if err := v.ApplyUpdates(ctx, transaction, rows, byteLimit); !errors.Is(err, client.ErrTooLarge) {
 			return err
@@ -92,7 +104,8 @@ func (v *Views) applyBuckets(ctx context.Context, transaction client.ReadWriter,
 
 // ApplyUpdates applies the first updates of the buckets in rows: at least a cell of each, and
 // otherwise about byteLimit bytes. It returns an *observer.IncompleteError if more remain. After any
-// other error it has written nothing. Only with a byteLimit of zero may it exceed maxRunValueBytes.
+// other error it has written nothing. Only with a byteLimit of zero or above maxRunBytes may it
+// exceed maxRunValueBytes.
 func (v *Views) ApplyUpdates(ctx context.Context, transaction client.ReadWriter, rows []string, byteLimit int64) error {
 	timeline := v.cluster.GetTimeline()
 	// Unlike the transaction, its snapshot allows concurrent reads.
@@ -118,7 +131,7 @@ func (v *Views) ApplyUpdates(ctx context.Context, transaction client.ReadWriter,
 		}
 	}
 	if byteLimit > 0 {
-		changes.maxByteCount = maxRunValueBytes
+		changes.maxByteCount = int(max(byteLimit, maxRunBytes) * (maxRunValueBytes / maxRunBytes))
 	}
 	if err := changes.computeWrites(ctx); err != nil {
 		return err

@@ -42,6 +42,40 @@ func TestRunFindsUpdatesThatCommitBeforeItsCursor(t *testing.T) {
 	})
 }
 
+// lockedTailReader fails each scan that reaches lockedRow, as if it waited for a lock there.
+type lockedTailReader struct {
+	*client.Snapshot
+	lockedRow string
+}
+
+func (r lockedTailReader) Scan(ctx context.Context, rows client.Range) iter.Seq2[client.Cell, error] {
+	if rows.End > r.lockedRow {
+		return func(yield func(client.Cell, error) bool) { yield(client.Cell{}, context.DeadlineExceeded) }
+	}
+	return r.Snapshot.Scan(ctx, rows)
+}
+
+func TestRunOnOldCellsOfBacklogWaitsForNoLock(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for range 3 {
+			f.queueLinks(f.beginTransaction(), 1, buildAnchorLinks("old %d", 1)...)
+		}
+		time.Sleep(10 * time.Second)
+		snapshot, row := f.takeSnapshot(), bucketRows[getBucket("target.com")]
+		recentRow := row + formatQueuePosition(snapshot.Timestamp()-maxLockedAge)
+		scan := bucketScan{cursor: client.Cell{Key: buildKey(cursorTable, row)}, recentRow: recentRow}
+		scan.getQueuedCount = func() (int64, error) { return 0, context.DeadlineExceeded }
+		require.NoError(t, scan.readCells(t.Context(), lockedTailReader{snapshot, recentRow}, new(atomic.Int64)))
+		require.True(t, scan.isTruncated)
+		require.Len(t, scan.cells, 1)
+
+		// A run with a higher limit continues across recentRow.
+		f.queueLinks(f.beginTransaction(), 1, buildAnchorLinks("recent %d", 1)...)
+		require.False(t, f.applyFirstUpdates(maxRunBytes))
+		require.EqualValues(t, 4, f.getTargetFeatures().ExternalInlinks)
+	})
+}
+
 func (f *fixture) getTargetFeatures() Features {
 	features, err := GetFeatures(f.t.Context(), f.takeSnapshot(), []string{targetURL})
 	require.NoError(f.t, err)
