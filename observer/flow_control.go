@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// A batch takes about one round in a cluster without load. maxQueueingTime is how much longer it may take.
+	// A batch takes about one round without load or network delay. maxQueueingTime is how much longer it may take.
 	maxQueueingTime = 400 * time.Millisecond
 	// A run leaves the window after maxWindowTime. It then waits for one row or shard, and must not stop the others.
 	maxWindowTime = congestion.TargetStoreTime + time.Second
@@ -25,9 +25,10 @@ type flowControl struct {
 	// signal wakes the gatherer when a run leaves the window.
 	signal chan struct{}
 
-	mutex  sync.Mutex
-	window congestion.Window
-	sizer  congestion.RunSizer
+	mutex   sync.Mutex
+	window  congestion.Window
+	sizer   congestion.RunSizer
+	network congestion.NetworkDelay
 	// Until probeEnd, the worker has just been activated and no run has shown whether the stores are congested.
 	probeEnd time.Time
 	// inFlightRowCount counts the rows of the runs in the window.
@@ -58,7 +59,15 @@ func GetRunScale(ctx context.Context) float64 {
 }
 
 func (r *batchRunner) getTargetLatency() time.Duration {
-	return r.client.GetSchedule().GetPeriod() + maxQueueingTime
+	r.flow.mutex.Lock()
+	defer r.flow.mutex.Unlock()
+	return r.client.GetSchedule().GetPeriod() + r.flow.network.GetDelay() + maxQueueingTime
+}
+
+func (f *flowControl) recordAllocation(duration time.Duration) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.network.RecordAllocation(duration)
 }
 
 // getFullBatchRows returns the rows of a full batch at the current scale.

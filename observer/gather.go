@@ -143,8 +143,10 @@ func (g *gatherer) gatherBatches(ctx, workContext context.Context) {
 func (g *gatherer) beginRound(ctx context.Context) *workerclient.Round {
 	for ctx.Err() == nil {
 		attemptContext, cancel := context.WithTimeout(ctx, beginRoundTimeout)
+		startTime := time.Now()
 		round, err := g.client.BeginRound(attemptContext)
 		if cancel(); err == nil {
+			g.flow.recordAllocation(time.Since(startTime))
 			return round
 		} else if rpc.Sleep(ctx, claimRetryDelay) != nil {
 			break
