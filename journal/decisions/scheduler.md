@@ -82,6 +82,7 @@ So four times the stores sweep four times the pages in the same time. Nothing wa
 
 - **The first window made ingest 8 s late.** It counted as full whenever it had not polled for a while, and so grew without being the limit. An `unblock` also had one task, which sent the whole window to one shard at a time. The window now grows only if it is still full after a poll, each shard has a bound, and the hidden links are cut at the shards of the pages.
 - **Two exports to one prefix failed on their shared checkpoint,** on Ceph and SeaweedFS but not in the model: a large one was a multipart upload, which aborted the other's. It is now one unconditional request.
+- **A paused export and its `--resume` replaced each other's parts,** and failed only after the earlier files had become placeholders. The parts are now compared first, and the next run transfers such a file again.
 - **Spreading the claims over the whole table [gave wrong results](../bugs/bug-claimed-and-planned-partitions-differ.md).**
 
 ### What it did not remove

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -226,6 +227,28 @@ func TestS3SignalDuringDeletionLeavesItsNameUsable(t *testing.T) {
 func TestS3KillDuringDeletionLeavesItsNameUsable(t *testing.T) {
 	err := interruptDeletion(t, true)
 	knownbug.ExpectFailure(t, "killed-s3-deletion-blocks-name", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+// A paused run of the same export continues, and replaces a part with its own order of the rows.
+func TestS3ReplacedPartLeavesEarlierExportAndIsTransferredAgain(t *testing.T) {
+	server, gateway, directory := s3test.Start(t), startGateway(t), openPrefix(t, "export")
+	earlier := requireExport(t, gateway.newJob(t, directory, false, api.FileInlinks))
+	gateway.snapshot.Add(2)
+	replacePart := func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		server.SetInterceptor(nil)
+		forward.ServeHTTP(response, request)
+		_, err := server.Client.UploadPart(t.Context(), &s3.UploadPartInput{
+			Bucket: new(s3test.Bucket), Key: new("export/" + api.FileInlinks), PartNumber: new(int32(1)),
+			UploadId: new(request.URL.Query().Get("uploadId")), Body: bytes.NewReader(make([]byte, 6<<20)),
+		})
+		assert.NoError(t, err)
+	}
+	isPart := func(request *http.Request) bool { return request.URL.Query().Has("partNumber") }
+	server.SetInterceptor(interceptIf(isPart, replacePart))
+	_, err := gateway.newJob(t, directory, true, api.FileInlinks).Run(t.Context())
+	require.ErrorIs(t, err, location.ErrLocked)
+	require.True(t, hasResult(t, directory, earlier))
+	requireExport(t, gateway.newJob(t, directory, true, api.FileInlinks))
 }
 
 func TestS3ThrottledDeletionLeavesItsNameUsable(t *testing.T) {

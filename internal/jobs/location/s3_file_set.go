@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
@@ -140,19 +141,27 @@ func (s *s3FileSet) newAbortedError(name string) error {
 	return fmt.Errorf("%w, or a lifecycle rule has aborted the upload of %s", ErrLocked, s.getURL(name))
 }
 
+// HasFile compares the parts, which another writer that continues the same upload may have replaced.
 func (s *s3FileSet) HasFile(ctx context.Context, staged Staged) (bool, error) {
-	input := &s3.ListPartsInput{
-		Bucket: &s.bucket, Key: aws.String(s.key + staged.Name), UploadId: &staged.Upload.ID, MaxParts: aws.Int32(1),
-	}
-	_, err := s.client.ListParts(ctx, input)
-	if err = s.wrapError("resume", staged.Name, err); errors.Is(err, fs.ErrNotExist) {
-		// An interrupted publication may have completed the upload.
-		var version objectVersion
-		if version, err = s.getVersion(ctx, staged.Name); version.nonce != staged.Upload.Nonce {
+	input := &s3.ListPartsInput{Bucket: &s.bucket, Key: aws.String(s.key + staged.Name), UploadId: &staged.Upload.ID}
+	equalCount := 0
+	for pages := s3.NewListPartsPaginator(s.client, input); pages.HasMorePages(); {
+		page, err := pages.NextPage(ctx)
+		if err = s.wrapError("resume", staged.Name, err); errors.Is(err, fs.ErrNotExist) {
+			// An interrupted publication may have completed the upload.
+			version, err := s.getVersion(ctx, staged.Name)
+			return err == nil && version.entityTag != nil && version.nonce == staged.Upload.Nonce, err
+		} else if err != nil {
 			return false, err
 		}
+		for _, part := range page.Parts {
+			index, tag := int(aws.ToInt32(part.PartNumber))-1, strings.Trim(aws.ToString(part.ETag), `"`)
+			if index >= 0 && index < len(staged.PartTags) && strings.Trim(staged.PartTags[index], `"`) == tag {
+				equalCount++
+			}
+		}
 	}
-	return err == nil, err
+	return equalCount == len(staged.PartTags), nil
 }
 
 func (s *s3FileSet) WriteCheckpoint(ctx context.Context, content []byte) error {
@@ -161,6 +170,12 @@ func (s *s3FileSet) WriteCheckpoint(ctx context.Context, content []byte) error {
 }
 
 func (s *s3FileSet) Publish(ctx context.Context, record Staged, files []Staged, names []string) error {
+	// A file that cannot be completed must not cost the earlier set.
+	for _, file := range files {
+		if isStaged, err := s.HasFile(ctx, file); err != nil || !isStaged {
+			return cmp.Or(err, s.newAbortedError(file.Name))
+		}
+	}
 	if err := s.replaceState(ctx, s.state.Generation); err != nil {
 		return err
 	}
@@ -238,10 +253,6 @@ func (s *s3FileSet) publishFile(ctx context.Context, staged Staged) error {
 	version, err := s.getVersion(ctx, staged.Name)
 	if err != nil || version.nonce == staged.Upload.Nonce {
 		return err
-	}
-	if hasErrorCode(cause, "InvalidPart") {
-		// A delayed request has replaced a part. The next run transfers the file again.
-		s.abortUpload(ctx, staged.Name, staged.Upload)
 	}
 	if err = s.wrapError("complete the upload of", staged.Name, cause); err == nil || errors.Is(err, fs.ErrNotExist) {
 		return s.newAbortedError(staged.Name)
