@@ -67,6 +67,8 @@ Entries name builds by commit. v0.1.0 is 5ddd1e8, v0.2.0 is 997f42e, v0.3.0 is e
 - [placement](decisions/placement.md): Planning repairs and moves as a pure function
 - [shard-layout](decisions/shard-layout.md): Few shards, placed by one layout
 - [large-store-placement](decisions/large-store-placement.md): Moving little data when a large store joins or leaves
+- [placement-by-capacity](decisions/placement-by-capacity.md): Making each store's load follow its CPU capacity
+- [moving-hot-ranges](decisions/moving-hot-ranges.md): Quick splits against a hashed page table
 - [shard-transfer](decisions/shard-transfer.md): Resumable transfers of large shards
 
 ## Storage engine

@@ -1,5 +1,7 @@
 # Few shards, placed by one layout
 
+[Placement by capacity](placement-by-capacity.md) replaced the tolerances, the delays and the stripes.
+
 ## Problem
 
 Shards split at 2 GiB, and each Raft group that a transaction touches costs 0.3 ms. With 920 replicas a store, 24 stores held 272 changes per CPU-second instead of 650. Stores also split by their own load thresholds while the coordinator moved replicas one by one. Each operation disturbed the loads that caused the next: 14 splits and 55 moves in 30 s of steady load, and 9 to 18 peers a store ([placement.md](placement.md)).
