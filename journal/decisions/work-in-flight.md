@@ -15,7 +15,7 @@ With cold data, the ranking stage stopped altogether. Its 16 runs of 4 MiB timed
 | A target above a measured base latency, as in TCP Vegas | Not built. Under a lasting overload, the base is either stale or rises with the queue, and two observers then raise each other's. |
 | **Each worker keeps in flight what the stores finish for it within a target, plus a fixed share** | Kept. The windows add up to the cluster's rate times the target, with no message. Competing workers and observers converge to the ratio of their shares. |
 
-The target is one round plus 0.4 s, so 0.64 to 0.85 s. A flat 0.5 s would be below the latency of a healthy cluster of 400 stores. The share is one batch for six assigned stores, so it belongs to the cluster and not to the number of workers.
+The target is one round plus 0.4 s, so 0.64 to 0.85 s, plus the network's delay. A flat 0.5 s would be below the latency of a healthy cluster of 400 stores. The share is one batch for six assigned stores, so it belongs to the cluster and not to the number of workers.
 
 The rate is the highest of the last 2 s. A queue delays every batch, and a paused store only some. The age of a sample counts from the start of the newest, so the batches that waited through an outage do not shrink the window.
 
@@ -33,6 +33,7 @@ The rate is the highest of the last 2 s. A queue delays every batch, and a pause
 ## What failed
 
 - **The batches in flight divided by the latency** overestimated the rate twofold when the earlier batches were about to end. The rate now counts the batches that did end.
+- **A target without the network's delay.** With 20 ms added to each round trip, a batch took 0.73 s without any queue, and rows waited for the window at 9,300 of 10,000 changes a second. Twelve times the fastest recent allocation of a timestamp is now added. In one more run the window had room, but only 4,900 a second were indexed: the gateways refused the rest while the queues were empty. That cause is open.
 - **A least window of two batches** left six workers with 12, on stores that finish 10 a second.
 - **Congestion by the fastest batch.** One fast batch near the end of a drain activated a dozen workers. The mean now decides, unless memory limits the worker.
 - **Counting the whole commit as the stores' time** would let a worker without enough CPU take itself for congested, and so never get help. Only the waits for responses count, and they must exceed the worker's own time.
@@ -47,7 +48,7 @@ The ranking stage has no window, since its 64 buckets bound its runs in the whol
 
 On 96 stores at 112,000 changes a second, it made 17 runs a second of three buckets, which took 0.96 s each, and it lagged by 8 s. By the profile, about a tenth of that time was the worker's CPU. The busiest bucket gets an estimated 2 MB a second, and shared the 4 MiB of a run with three others. So buckets now share a run only while their last runs had 2 MiB together. One bucket for every run was not built: it would quadruple the messages of a small cluster.
 
-The busiest bucket still limited 96 stores to about 110,000 changes a second. Its run of 4 MiB spent 1.2 to 2.5 s in `Observe` and 0.5 s in its commit, and the next began about 0.5 s later. Even small runs spent 0.4 s in `Observe`, because the counter and the scan wait for every first-stage transaction that has locked the bucket. A run that takes only old cells now waits for neither. One lone bucket in each worker gets 8 MiB, and an incomplete run is followed without a wait for the schedule. The bucket remains serial.
+The busiest bucket still limited 96 stores to about 110,000 changes a second. Its run of 4 MiB spent 1.2 to 2.5 s in `Observe` and 0.5 s in its commit, and the next began about 0.5 s later. Even small runs spent 0.4 s in `Observe`, because the counter and the scan wait for every first-stage transaction that has locked the bucket. A run that takes only old cells now waits for neither. One lone bucket in each worker gets 8 MiB, and an incomplete run is followed without a wait for the schedule. The gain is not measured: a local run with smaller limits showed no difference, and was itself limited by refused ingest. The bucket remains serial until it has stripes.
 
 ## Reads of a retry
 
@@ -81,3 +82,9 @@ On 96 stores at 112,000 changes a second, 28 workers made 105 transactions a sec
 | Three stores, changes a second | 27,852, 30,880, 32,164 | 30,702, 33,173, 32,314 |
 
 The first line is a gain, which is the paced ingest's. The rates under overload do not differ beyond the noise: once busy stores keep their leaders, a long queue costs mainly latency. In the slowest run a change cost twice the usual CPU; its cause was not found.
+
+## What is left
+
+- A change is visible only once the locks of all overlapping batches are gone, so near the limit the prewrite counts twice in its freshness. Pushing the bounds of locks would remove that.
+- A shorter queueing time than 0.4 s was not measured.
+- The rows of a batch that fails for another cause than a conflict are read again.
