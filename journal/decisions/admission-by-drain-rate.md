@@ -54,8 +54,22 @@ The target is three rounds and 0.6 s. Nothing is limited until rows wait for a c
 
 In the runs that reached 15,000 a second, the p99 comes from one episode after 20 to 28 s, in which the rate falls by half or more within seconds. Its time fits the first flushes, but that was not checked.
 
+Three alternating runs compare v0.5.0 with c1a8bfd8, which also has the bound on the work in flight, the new slow marks and the new placement. The same cluster was offered 16,000 a second for 40 s, which on this quieter host is barely an overload. On the other 16 cores, `ingest` sent 800,000 changes to three stores. `verify` passed in all.
+
+| | v0.5.0 | c1a8bfd8 |
+|---|---|---|
+| Indexed a second | 6,892; 10,779; 15,908 | 13,865; 16,322; 16,505 |
+| Accepted p99 (s) | 46.2; 40.4; 7.0 | 3.5; 3.0; 2.4 |
+| Stores busy, mean | 56%; 72%; 76% | 79%; 72%; 72% |
+| `ingest` (s), with no refusal in any run | 35.6; 33.5; 30.6 | 33.4; 29.0; 27.1 |
+
+In one profile under overload, a gateway used 16% of a core: about 110 µs for each accepted change, and 1.5 µs for each refused one, whose body it reads and discards. Finding each page's shard was 3% of that.
+
 ## What remains
 
+- Ten times the capacity was not measured with the final controller, nor was the time until freshness returns to 2 s. Only the simulation covers those.
+- With a round trip of 20 ms, one run on a busy host indexed 4,900 of 10,000 a second and refused the rest, with idle workers and the stores 53% busy. Its pages took 1.3 to 2 s to commit. The likely cause is that the lag includes the commit, and the target rises only after the capacity has fallen by 30%. Taking the commit latency without load as the base would be the next step.
+- Queries, streams, jobs and operators' commands have their own types in package `gateway`, but only ingest has its own package.
 - The first 1 to 1.5 s of an overload are admitted whole, because a step to the capacity looks the same until rows wait. In the simulation, ten times the capacity leaves 10 to 14 s of backlog.
 - A sudden fall of the capacity delays what is already admitted, which is about 2 s at the earlier rate.
 - With a commit latency above the target, the simulated rate stays above 70% of the capacity but is not steady.
