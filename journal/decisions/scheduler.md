@@ -78,12 +78,23 @@ A Parquet file is its segments, each a whole Parquet file, and one more footer t
 
 So four times the stores sweep four times the pages in the same time. Nothing was run with cold data, or on many machines.
 
+`bench/export_partitions.py --pages 600000` exports 27 million links as Parquet, through four gateways of 1, 2, 3 and 3 cores. These are two runs each on 16 cores of a busy host, so they only indicate the effect. The first run after had the spread order that is described below.
+
+| | v0.5.0 | After |
+|---|---|---|
+| The slowest partition, s | 28.3, 25.5 | 16.5, 15.0 |
+| The fastest | 8.4, 9.0 | 13.1, 12.6 |
+| One export without partitions | 12.8, 11.9 | 12.5, 11.7 |
+
+Exports, backups, a prune and a restore also ran once on Ceph 16.2.15 and on SeaweedFS 4.18.
+
 ### What failed
 
 - **The first window made ingest 8 s late.** It counted as full whenever it had not polled for a while, and so grew without being the limit. An `unblock` also had one task, which sent the whole window to one shard at a time. The window now grows only if it is still full after a poll, each shard has a bound, and the hidden links are cut at the shards of the pages.
 - **Two exports to one prefix failed on their shared checkpoint,** on Ceph and SeaweedFS but not in the model: a large one was a multipart upload, which aborted the other's. It is now one unconditional request.
 - **A paused export and its `--resume` replaced each other's parts,** and failed only after the earlier files had become placeholders. The parts are now compared first, and the next run transfers such a file again.
 - **Spreading the claims over the whole table [gave wrong results](../bugs/bug-claimed-and-planned-partitions-differ.md).**
+- **The S3 tests of exports hung once,** for ten minutes on a loaded host, and their stacks were not kept. More than ten reruns passed. The cause is unknown.
 
 ### What it did not remove
 
