@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -37,7 +38,12 @@ func (c *coordinator) finishRecovery(l *leader) error {
 			return err
 		}
 	}
-	if err := l.term.Propose(&pb.CoordinatorCommand{FinishesRecovery: true}); err != nil {
+	// The plan knows no timestamp that the former cluster has allocated after a copy of its directories. The history
+	// starts above the clock too, so that those are refused. The start is also the index ID, and so has a random part.
+	start := (l.term.GetClockMilliseconds()+1)<<pb.TimestampCounterBits + rand.Uint64N(1<<pb.TimestampCounterBits)
+	l.oracle.Advance(start)
+	command := &pb.CoordinatorCommand{FinishesRecovery: true, HistoryStartTimestamp: start, TimestampCeiling: start}
+	if err := l.term.Propose(command); err != nil {
 		return err
 	}
 	l.term.Logger.Info("the recovered cluster serves")

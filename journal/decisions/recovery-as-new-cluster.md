@@ -23,7 +23,7 @@ For each stored replica: its stored descriptor, the end of its usable log, and t
 - The rows are cut at every boundary. For each interval, each shard ID offers its newest replica that has those rows. The greatest epoch wins, and on a tie the greatest stored epoch. A leader evaluates commands at its applied epoch, so an uncommitted tail has at most one split or merge. Such a split ties with the committed one that it competes with. A merge takes the greater epoch of two shards, so it is discarded if any replica shows that its right shard was unfrozen.
 - An interval without a replica starts empty, and is listed. So are the stores that reports name and that have no report, each shard whose old voters have no quorum among the intact reports, and the time of each shard's last commit. A replica with damage, a cut log or lost writes does not count towards that quorum. Without `--accept-data-loss`, the command prints only this list.
 - All shards get the join of all observer registrations and the greatest safe point. Locks below that are dropped, since their outcomes may have been collected.
-- The timestamps start above every reported limit, and 10 s above every reported timestamp, those of locks included. That timestamp is each shard's fence, so no earlier transaction commits.
+- The timestamps start above every reported limit, and 10 s above every reported timestamp, those of locks included. That timestamp is each shard's fence, so no earlier transaction commits. The history [starts above the coordinators' clock too](../bugs/bug-recovery-from-copy-serves-lost-timestamps.md).
 - A restore counts as complete if any replica has finished it, or any store has recorded the history that it starts.
 - It refuses: reports with replicas of two clusters, a repeated node ID, no replica at all, an unfinished restore or initial load, and a directory that a recovery of v0.5.0 or earlier has barred (below).
 

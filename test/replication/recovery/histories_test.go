@@ -298,3 +298,30 @@ func TestSequencesOfRecoveriesKeepEveryCommit(t *testing.T) {
 		})
 	}
 }
+
+// The copies precede both splits, or only the second. Failure: a wider copy supplies rows of the current store.
+func TestRecoveryFromCopiesOfDifferentAgesKeepsNewestRows(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		const lastRow = fixture.RightRow + "z"
+		f := fixture.Start(t, clustertest.Options{})
+		copies := diskSet{}
+		f.SetCell(lastRow, "first")
+		setCells(f, "first")
+		for _, store := range f.StoreNodes[:2] {
+			copies[store] = f.CopyCurrentDisk(store)
+		}
+		f.SplitShard(fixture.BoundaryRow)
+		setCells(f, "second")
+		copies[f.StoreNodes[2]] = f.CopyCurrentDisk(f.StoreNodes[2])
+		f.SplitShard(lastRow)
+		f.MoveReplica(lastRow, f.StoreNodes[0], f.AddStore())
+		f.SetCell(lastRow, "third")
+		// The fourth store receives the commit. A transaction of the workload could be lost with the originals.
+		f.AdvanceTime(2 * time.Second)
+
+		copies.installDisks(f.StoreNodes[:3]...)
+		f.Recover(f.StoreNodes...)
+		require.Equal(t, "third", f.GetCell(lastRow))
+		requireHealthyCluster(f, "second")
+	})
+}
