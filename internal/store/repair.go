@@ -78,9 +78,10 @@ func (s *store) resolveDamageAtOpen() {
 }
 
 // replaceDamagedReplicas tries twice, since a peer whose checkpoint is too old stores a new one when it is asked.
+// The first attempt may have replaced only some of the replicas that use file.
 func (s *store) replaceDamagedReplicas(file *storage.DamagedFile) bool {
-	return s.replicas.ReplaceDamagedReplicas(file) ||
-		(rpc.Sleep(s.ctx, time.Second) == nil && s.replicas.ReplaceDamagedReplicas(file))
+	hasReplaced := s.replicas.ReplaceDamagedReplicas(file)
+	return (rpc.Sleep(s.ctx, time.Second) == nil && s.replicas.ReplaceDamagedReplicas(file)) || hasReplaced
 }
 
 // discardDamagedReplicas is storage.Config.DiscardReplicas.
