@@ -30,13 +30,24 @@ type undecidedWriter struct {
 }
 
 func (w undecidedWriter) Set(key client.Key, value []byte) {
+	row, timestamp := w.lockCell(key, value)
+	go w.renewLock(w.t.Context(), row, timestamp)
+}
+
+// lockCell returns the primary row and the start timestamp of a new transaction.
+func (w undecidedWriter) lockCell(key client.Key, value []byte) (row []byte, timestamp uint64) {
 	ctx, row := w.t.Context(), []byte(key.Table+":"+key.Row)
 	timestamp, err := w.router.AllocateTimestamp(ctx)
 	require.NoError(w.t, err)
 	rows := rowcodec.Batch{}.Append(nil, row, rowcodec.Mutations{}.Append(rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte(key.Column), Value: value}))
 	_, err = w.router.CallRow(ctx, row, &pb.Request{Body: &pb.Request_Prewrite{Prewrite: &pb.PrewriteRequest{StartTimestamp: timestamp, PrimaryRow: row, Rows: rows}}})
 	require.NoError(w.t, err)
-	go rpc.Repeat(ctx, timing.RenewalInterval, func() {
+	return row, timestamp
+}
+
+// renewLock keeps a transaction of lockCell alive until ctx ends.
+func (w undecidedWriter) renewLock(ctx context.Context, row []byte, timestamp uint64) {
+	rpc.Repeat(ctx, timing.RenewalInterval, func() {
 		_, _ = w.router.Decide(ctx, row, &pb.DecideRequest{Action: pb.DecideRequest_KEEP_ALIVE, StartTimestamp: timestamp})
 	})
 }

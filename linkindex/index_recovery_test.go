@@ -1,6 +1,7 @@
 package linkindex
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -82,26 +83,47 @@ func TestVerifyAndRepairFindLostNotificationBehindABacklog(t *testing.T) {
 	})
 }
 
-// Until the inherited lock is resolved, it holds the stable timestamp below the page whose notification is lost.
+// While the inherited lock lives, it holds the stable timestamp below the page, so the verification cannot tell that
+// the notification is lost. Once the lock has expired, the verification finds that difference.
 func TestRepairNotifiesInheritedPageBehindOlderLock(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		cluster := clustertest.Start(t, clustertest.Options{Network: new(memnet.Network)})
-		f := openFixture(t, cluster)
-		router, err := routing.New(cluster.Coordinators(), cluster.NewDialOptions())
-		require.NoError(t, err)
-		defer router.Close()
-		undecidedWriter{t: t, router: router}.Set(client.Key{Table: schema.PageTable, Row: schema.EncodeURLKey(sourceA + "locked"), Column: schema.SourceColumn}, nil)
-		f.writeChanges(parseChange(t, sourceA, 1, linksToSpam))
-		f.dropNotification(sourceA)
-		f.recoverCluster(cluster)
-		verification, err := f.index.BeginVerification(t.Context())
-		require.NoError(t, err)
-		defer verification.Close()
-		require.NoError(t, f.index.verifier.RepairVerification(t.Context(), verification, &RepairReport{}))
-		f.startWorker()
-		f.waitUntilIndexed(f.takeSnapshot().Timestamp())
-		require.Len(t, f.listVerifiedLinks(), 3)
-	})
+	t.Parallel()
+	for name, test := range map[string]struct {
+		isLockRenewed         bool
+		expectedRepairedCount int64
+	}{"renewed lock": {true, 0}, "expired lock": {false, 1}} {
+		t.Run(name, func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				cluster := clustertest.Start(t, clustertest.Options{Network: new(memnet.Network)})
+				f := openFixture(t, cluster)
+				newWriter := func() undecidedWriter {
+					router, err := routing.New(cluster.Coordinators(), cluster.NewDialOptions())
+					require.NoError(t, err)
+					t.Cleanup(func() { router.Close() })
+					return undecidedWriter{t: t, router: router}
+				}
+				row, timestamp := newWriter().lockCell(buildPageKey(sourceA+"locked", schema.SourceColumn), nil)
+				f.writeChanges(parseChange(t, sourceA, 1, linksToSpam))
+				f.dropNotification(sourceA)
+				f.recoverCluster(cluster)
+				renewalContext, stopRenewals := context.WithCancel(t.Context())
+				defer stopRenewals()
+				if test.isLockRenewed {
+					// The new cluster refuses the first writer.
+					go newWriter().renewLock(renewalContext, row, timestamp)
+				}
+				verification, err := f.index.BeginVerification(t.Context())
+				require.NoError(t, err)
+				defer verification.Close()
+				stopRenewals()
+				var result RepairReport
+				require.NoError(t, f.index.verifier.RepairVerification(t.Context(), verification, &result))
+				require.Equal(t, test.expectedRepairedCount, result.RepairedCount)
+				f.startWorker()
+				f.waitUntilIndexed(f.takeSnapshot().Timestamp())
+				require.Len(t, f.listVerifiedLinks(), 3)
+			})
+		})
+	}
 }
 
 func TestVerifyAcceptsInheritedPageThatIsIndexedAfterItsSnapshot(t *testing.T) {
