@@ -54,6 +54,17 @@ A non-negative regression of the CPU time of 12 saturated stores on the load of 
 
 So slow stores gave up their cheap shards and kept their pages. A conditional write now counts 72 rows instead of 40, and the split load rose from 300,000 to 400,000 with it. Following and fixed costs together were half of a store's time, which gives a follower a quarter of a leader's cost. On the 96 machines, the cluster members cost about twice their load, and the network took 18 ns for each byte. So 128 written bytes count as a row, instead of 512. Neither weight was measured by itself.
 
+## On 12 stores
+
+c1a8bfd8 against the same commit with the earlier planner, without PGO. Ten stores had half a core and two had 30%, and 16,000 changes a second were offered for 50 s. This is **one pair of runs on a shared host,** so it does not establish a gain. `verify` passed in both.
+
+| Planner | Indexed a second | Stores busy: mean, most | Accepted p50, p99 |
+|---|---|---|---|
+| Earlier | 9,716 | 74%, 100% | 2.6, 5.4 s |
+| By capacity | 11,793 | 82%, 98% | 2.1, 3.8 s |
+
+The target of 85% is missed. The two slow stores were still the busiest: they had given up other shards, but still indexed 780 pages a second each, against about 1,020 on the others.
+
 ## On 96 machines
 
 One run of b21dec5d, which also had the first admission control. **It was worse than without either:** fresh at 75,000 changes a second instead of 92,000. Four causes were in placement:
@@ -82,6 +93,7 @@ A regression over that run, with a residual of 39%, gave the leader of the clust
 
 ## Limits
 
+- The package grew from 2,750 to 2,890 lines. Deviations by store instead of by copyset would let one search also make the single moves of large stores, and save an estimated 100.
 - A correction under load raises the p99 freshness: from 1.8 to 2.8 s on the 96 machines.
 - A layout suspends the transfers, and one move of 340 MB to a saturated store took 22 s.
 - Followers cost the same fraction for every table, although reads cost them nothing. The speed of a store absorbs the error.
