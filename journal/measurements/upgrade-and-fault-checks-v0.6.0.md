@@ -4,7 +4,7 @@ A model that wrote none of the code ran the nodes as separate processes, on a bu
 
 ## Upgrade
 
-Each directory had pending pages. Where its release has them, it also had blocks, a running sweep, an expiry, a revert and a named feed. Half were killed with locks held. The expected exports came from the old release.
+Each directory had pending pages. Where its release has them, it also had blocks, a running sweep, an expiry, a revert and a named feed. Six were killed during indexing. The expected exports came from the old release.
 
 | Check | Commit | Result |
 |---|---|---|
@@ -31,16 +31,16 @@ Three refusals of the upgrade had lost their tests with the former procedures. 9
 
 | Check | Commit | Result |
 |---|---|---|
-| Clients' histories, 9 runs with 205 faults | 9e61496d to 9635b996 | 7 passed, the last two on 9635b996. The other two are explained below. |
+| Clients' histories, 10 runs with 225 faults | 9e61496d to b4616b47 | 8 passed, the last on b4616b47. The other two are explained below. |
 | 8 lasting faults, with the longest pause of commits | 44979977 | 1.8 s at most |
 | 10 kinds of kills and pauses of an overloaded cluster, three runs | 04891b84, 31023591, 5f03ce32 | No acknowledged page was lost. 20 further requests were accepted within 13 s of each fault's end. |
-| Four layouts of zones, with a paused, an added and a drained store | 19bdad55 | No shard moved in the last 30 s of a steady load. |
+| Four layouts of zones, with an added and a drained store, two also with a paused one | 19bdad55 | No shard moved in the last 30 s of a steady load. |
 | 35 reproductions of earlier bugs | 9e61496d to 5f03ce32 | All passed. |
 | Three edited tests of claims and slow workers | 5f03ce32, a0cc7376 | Each fails without the code that it covers. |
 
 - One history had two replicas in one zone. The first shard goes to the first three stores that register, and a third zone takes over about 2 s after it appears, as in v0.5.0.
 - In another, a paused test client ended with SIGHUP, probably because its shell had exited. That seed passed when it ran in the foreground.
-- A gateway that started during a backlog refused ingest for 10 s after the backlog had drained, and one request waited for 40 s. d45f6262 addresses both; neither case was measured again by itself.
+- A gateway that started during a backlog refused ingest for 10 s after the backlog had drained, and one request waited for 40 s. d45f6262 addresses both. On b4616b47, one run had the full rate within 9 s of the worker's start. The long wait did not recur.
 
 ## Not covered
 
