@@ -65,10 +65,23 @@ Three alternating runs compare v0.5.0 with c1a8bfd8, which also has the bound on
 
 In one profile under overload, a gateway used 16% of a core: about 110 µs for each accepted change, and 1.5 µs for each refused one, whose body it reads and discards. Finding each page's shard was 3% of that.
 
+## Distant zones
+
+With a round trip of 20 ms, a page needs 2 to 3 s at any load, against a target of 1.3 s. The limit then refused a load that the cluster could index. These are single runs of `bench --rate 10000 --link-delay 20ms --duration 25s`, two at a time on one machine.
+
+| Build | Acknowledged in 20 s | Retries | p99 freshness |
+|---|---|---|---|
+| v0.5.0 | 194,400 | 0 | 2.9 s |
+| 9635b996 | 132,400 | 1,007 | 24.7 s |
+| The same without the limit | 192,800 | 0 | 2.9 s |
+| With a target of at least twelve times the fastest write | 195,200; 195,400 | 0; 245 | 3.1; 8.6 s |
+
+The fastest write took 220 ms there, and 50 ms with 2 ms links, where the target therefore does not change. In the simulation the rate rose from 47% to 90% of the capacity. A first attempt added five times the least commit latency to every target, and let that latency rise slowly. It includes the wait for a round, so it would have raised the target of every busy cluster.
+
 ## What remains
 
+- With 20 ms links, one of two runs was still refused for some seconds after its start, while unit tests shared the machine.
 - Ten times the capacity was not measured with the final controller, nor was the time until freshness returns to 2 s. Only the simulation covers those.
-- With a round trip of 20 ms, one run on a busy host indexed 4,900 of 10,000 a second and refused the rest, with idle workers and the stores 53% busy. Its pages took 1.3 to 2 s to commit. The likely cause is that the lag includes the commit, and the target rises only after the capacity has fallen by 30%. Taking the commit latency without load as the base would be the next step.
 - Queries, streams, jobs and operators' commands have their own types in package `gateway`, but only ingest has its own package.
 - The first 1 to 1.5 s of an overload are admitted whole, because a step to the capacity looks the same until rows wait. In the simulation, ten times the capacity leaves 10 to 14 s of backlog.
 - A sudden fall of the capacity delays what is already admitted, which is about 2 s at the earlier rate.

@@ -113,10 +113,12 @@ func (a *admission) finishRequest(s *Submission) {
 	}
 }
 
-func (a *admission) recordReport(shardID uint64, report *pb.QueueReport, commitLatency time.Duration) {
+// recordReport takes the response to a write that took writeLatency, and whose pages had waited gatherDelay before it.
+func (a *admission) recordReport(shardID uint64, report *pb.QueueReport, gatherDelay, writeLatency time.Duration) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.controller.RecordReport(shardID, report, commitLatency, time.Now())
+	a.controller.RecordWriteLatency(writeLatency)
+	a.controller.RecordReport(shardID, report, gatherDelay+writeLatency, time.Now())
 }
 
 // GetAdmissionStatus returns the limits that apply to live requests.

@@ -62,7 +62,7 @@ func (b *batch) writePages(isPaced bool) {
 			// The stores pace bulk writes themselves, by a lower target.
 			report = nil
 		}
-		b.batcher.admission.recordReport(config.FindShardID(row), report, time.Since(b.startTime)+b.gatherTime/2)
+		b.batcher.admission.recordReport(config.FindShardID(row), report, b.gatherTime/2, time.Since(b.startTime))
 	})
 	versions := make([]linkindex.Version, len(b.pages))
 	timeout, byteCount := config.WriteTimeout, int64(0)

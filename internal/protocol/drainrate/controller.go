@@ -14,6 +14,7 @@
 package drainrate
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -27,6 +28,9 @@ const (
 	// Without load, a page is indexed within targetRoundCount rounds of its admission. Under overload it may take
 	// targetQueueingTime longer, which keeps the workers busy.
 	targetRoundCount, targetQueueingTime = 3, 600 * time.Millisecond
+	// Between distant zones, round trips set the lag instead of rounds. Its ingest, claim, read, prewrite and decision
+	// then take a page about ten times as long as the fastest write. The target is at least targetWriteCount of those.
+	targetWriteCount = 12
 	// lateWait exceeds the longest round, so a row that has waited longer for a claim was passed over by one.
 	lateWait = 500 * time.Millisecond
 	// Backlogs of fewer rows than these are never late, since they would not fill a batch.
@@ -101,6 +105,8 @@ type Controller struct {
 	shards           map[uint64]*shardState
 	// baseLag is the lag without overload.
 	baseLag time.Duration
+	// minWriteLatency is that of the fastest write so far, or zero before the first.
+	minWriteLatency time.Duration
 	// saturatedCapacity is the cluster's capacity when rows were last late, or the lag was within its target.
 	saturatedCapacity float64
 	// reportTime is that of the last report, and sampleTime that of the last sample.
@@ -131,6 +137,11 @@ func (c *Controller) RecordReport(shardID uint64, report *pb.QueueReport, commit
 	shard.claimWait = time.Duration(report.GetClaimWaitMs()) * time.Millisecond
 	shard.rowCount, shard.reportTime = int(report.GetRowCount()), now
 	c.reportTime = now
+}
+
+// RecordWriteLatency takes the time from the sending of a write to a shard's response.
+func (c *Controller) RecordWriteLatency(latency time.Duration) {
+	c.minWriteLatency = min(cmp.Or(c.minWriteLatency, latency), latency)
 }
 
 // takeSample passes new reports to the limiters. It runs at decisions, so it usually sees all of one round together.
@@ -202,6 +213,7 @@ func (c *Controller) updateClusterLimit(lag time.Duration, isLate bool, now time
 		c.baseLag = min(lag, maxBaseLag)
 	}
 	targetLag := targetRoundCount*c.config.GetPeriod() + targetQueueingTime
+	targetLag = max(targetLag, min(targetWriteCount*c.minWriteLatency, maxBaseLag))
 	cluster.targetLag = max(targetLag, time.Duration(baseLagFactor*float64(c.baseLag)))
 }
 

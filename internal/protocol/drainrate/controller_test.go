@@ -166,6 +166,18 @@ func TestHotOrUnavailableShardLimitsOnlyItsOwnClients(t *testing.T) {
 	}
 }
 
+// The latencies are those of a cluster whose connections have a round trip of 20 ms.
+func TestDistantZonesDoNotLowerTheRate(t *testing.T) {
+	s := newSimulation(12, 4, 800)
+	s.commitTicks, s.runTicks = int(400*time.Millisecond/tick), int(1400*time.Millisecond/tick)
+	for _, gateway := range s.gateways {
+		gateway.RecordWriteLatency(220 * time.Millisecond)
+	}
+	s.offerLoad(2)
+	s.run(15)
+	requireSteady(t, s.run(18), 0.85*s.getCapacity())
+}
+
 func TestRankingLagSettlesAtItsLimit(t *testing.T) {
 	s := newSimulation(12, 4, 800)
 	s.offerLoad(0.9)
